@@ -11,3 +11,5 @@
 **Test.** `tests/membership/test_simulated.py`.
 
 **Cost.** That part moves again, and so starts empty again, when the node is back.
+
+That fix evicted blocks, and [K1293](K1293-drain-during-a-restart-evicts.md) has replaced it.

@@ -92,6 +92,22 @@ def test_a_drain_evicts_from_no_drive_while_another_has_room():
     assert not lost(rigs[1:], chains)
 
 
+@pytest.mark.parametrize("full_share", [0.5, 0.75, 0.85])
+def test_a_drain_evicts_from_no_drive_while_another_is_sick(full_share):
+    """K1303."""
+    rng, rigs = Random(0), [Rig(256, DISK_BYTES), Rig(256, DISK_BYTES, drives=2)]
+    chains = fill(rigs[1], rng, 2 * full_share * DISK_BLOCKS)
+    chains += fill(rigs[0], rng, (1.8 - 2 * full_share) * DISK_BLOCKS)
+
+    def stall(seconds):
+        rigs[1].hung = {1} if seconds < 30 else set()
+
+    move(rigs, giving_all_to("b"), stall)
+    stall(30)
+    rigs[1].rest()
+    assert not lost(rigs[1:], chains)
+
+
 @pytest.mark.parametrize("size", [SIZE, 4 * SIZE], ids=["regions of one cell", "of several"])
 def test_a_drive_that_has_been_overwriting_keeps_its_next_region_too(size, monkeypatch):
     """K1188. As on a large drive, a region has far more than one write."""

@@ -113,9 +113,17 @@ def test_a_join_does_not_wait_for_a_silent_member_and_is_finished_later():
     assert is_even(settle(current, wanted)[0])
 
 
-def test_a_drain_does_not_wait_for_a_silent_member():
+@pytest.mark.parametrize("returns", [True, False])
+def test_a_leaver_keeps_only_a_silent_members_part_until_that_is_back_or_dead(returns):
+    """K1293."""
     current, _ = settle(founded(equal(4)), equal(3), ["n0"])
-    assert names(current.members) == equal(3).keys()
+    assert all(abs(current.shares()[name] - MIN_RANGES / 3) < 1 for name in ("n1", "n2"))
+    staying = equal(3) if returns else {"n1": 1, "n2": 1}
+    if not returns:
+        current = next_map(current, running(current, staying | {"n3": 1}), ["n0"], False, Random(0))
+    current, steps = settle(current, staying)
+    assert names(current.members) == staying.keys() and is_even(current)
+    assert {giver for pairs in steps for giver, _ in pairs} == {"n3"}
 
 
 @seeded

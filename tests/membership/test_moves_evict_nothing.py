@@ -167,6 +167,24 @@ def test_a_drain_waits_for_a_sick_drive(monkeypatch, fault):
     simulate(0, story=story)
 
 
+@pytest.mark.parametrize("fault", ["restart", "pause"])
+def test_a_drain_while_another_node_is_away_evicts_nothing(fault):
+    """K1293."""
+
+    def story(world):
+        (away, leaver, _), _ = found(world, " " * 3, int(1.7 * NODE_BLOCKS))
+        world.disturb()
+        away.stop() if fault == "restart" else away.pause(9)
+        world.wait(3)
+        world.drain(leaver)
+        world.wait(12)
+        if fault == "restart":
+            world.start(away)
+        require_all(world)
+
+    simulate(0, story=story)
+
+
 def test_nodes_that_are_too_full_to_swap_do_not_wait_for_each_other():
     def story(world):
         nodes, racks = found(world, " " * 4, 5 * NODE_BLOCKS)

@@ -2,6 +2,8 @@
 
 import time
 from dataclasses import replace
+from random import Random
+from types import SimpleNamespace
 
 import pytest
 from cluster import eventually
@@ -10,9 +12,12 @@ from msgspec import structs
 
 from kvpact.cli import main, pod
 from kvpact.cluster.etcd.client import EtcdError
-from kvpact.cluster.map.registry import Record
+from kvpact.cluster.map.registry import Record, Snapshot
+from kvpact.cluster.map.shares import first_map
 from kvpact.cluster.map.storemap import Holding, Volume, names
+from kvpact.cluster.operator import admin
 from kvpact.cluster.operator.admin import Admin
+from kvpact.cluster.timing import RESTART_S
 from kvpact.executor.transfer.log_file import LogFile
 
 
@@ -171,6 +176,27 @@ def test_a_drain_in_which_no_block_moves_is_not_awaited_for_ever(store, monkeypa
     monkeypatch.setattr(Admin, "snapshot", lambda _: replace(snapshot, map=stuck))
     with pytest.raises(TimeoutError, match="no block has moved"):
         store.admin.wait_drained(leaver.address, 0.5)
+
+
+def test_a_drain_is_awaited_for_as_long_as_another_node_restarts(monkeypatch):
+    """K195."""
+    founded, now_s = first_map([leaver := Volume("a", "a:1"), Volume("b", "b:1")], Random(0)), [0]
+    waiting = structs.replace(founded, drained=(leaver,))
+    ended = structs.replace(first_map(founded.members[1:], Random(0)), drained=(leaver,))
+
+    def snapshot(_):
+        restarting = frozenset(["b"] if now_s[0] < RESTART_S else [])
+        return Snapshot(
+            {}, waiting if now_s[0] < RESTART_S + 5 else ended, b"", {}, {}, restarting, 0, b""
+        )
+
+    clock = SimpleNamespace(
+        monotonic=lambda: now_s[0], sleep=lambda s: now_s.append(now_s.pop() + s)
+    )
+    monkeypatch.setattr(admin, "time", clock)
+    monkeypatch.setattr(admin, "Client", lambda _: None)
+    monkeypatch.setattr(Admin, "snapshot", snapshot)
+    assert Admin(SimpleNamespace(scope="store", name="store")).wait_drained("a", RESTART_S)
 
 
 @real

@@ -154,15 +154,18 @@ def test_an_eviction_and_a_return_each_move_less_than_twice_the_nodes_share():
     assert max(away, fleet.moves) < 2 * share
 
 
-def test_a_silent_node_keeps_its_ranges_and_holds_up_no_drain():
+def test_a_silent_node_keeps_its_ranges_and_holds_up_only_its_part_of_a_drain():
     fleet = Fleet(racks_of(5, 5, 5))
     before = fleet.owners
     del fleet.up["n0-0"]
     assert not fleet.step() or fleet.moves < 8
     fleet.drain("n0-1")
     fleet.settle()
-    assert "n0-1" not in names(fleet.map.members) and fleet.split_groups() < 6
+    assert fleet.owners.count("n0-1") < before.count("n0-1") / 8 and fleet.split_groups() < 6
     assert [node == "n0-0" for node in fleet.owners] == [node == "n0-0" for node in before]
+    fleet.up["n0-0"] = "r0"
+    fleet.settle()
+    assert "n0-1" not in names(fleet.map.members) and fleet.split_groups() < 6
 
 
 def test_a_store_gains_racks_one_node_after_another():

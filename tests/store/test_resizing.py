@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from disk.nodes import quiet_folder
-from indexes import complete, run_of
+from indexes import complete, run_of, store
 from raw import RawClient, block_id
 from retention.prompts import Prompt, replica_of
 
@@ -87,6 +87,18 @@ def test_a_node_that_is_too_small_for_its_retained_blocks_does_not_start(tmp_pat
     with pytest.raises(ValueError, match="retained"):
         held(tmp_path, 1 << 20, blocks)
     assert held(tmp_path, 4 << 20, blocks) == 20
+
+
+def test_a_retention_that_a_drive_had_taken_over_still_comes_first(tmp_path):
+    """K1296. That drive may be gone."""
+    with DataDirectory(tmp_path, 4 << 20) as directory:
+        (index := Index(4 << 20, directory.ledger)).restore(directory.saved)
+        index.clock_s, blocks = time.time() - 100, run_of(Random(0), 8)
+        stamps = store(index, blocks, 64 << 10, terms=Terms(retain_s=3600))
+        for _, segment, *_ in index.published.exactly(blocks, stamps):
+            index.published.pass_on(segment)
+    written(tmp_path, 40)
+    assert held(tmp_path, 1 << 20, blocks) == 8
 
 
 def test_a_full_file_system_stops_the_change_before_it_drops_a_block(tmp_path, monkeypatch):

@@ -184,15 +184,13 @@ def _evict(
 
 
 def _step(draft: Draft, records: Records, known_to_ranks: Collection[str]) -> None:
-    """The last member cannot be drained."""
+    """The last member cannot be drained. What a silent or restarting member is to get stays with
+    the leaver, since the others would evict for blocks that they have only until it is back."""
     wanted = [name for name in draft.members if name not in draft.drained] or list(draft.members)
-    leavers = sorted(draft.members.keys() - wanted)
-    for name in leavers:
+    for name in sorted(draft.members.keys() - wanted):
         if not draft.has_blocks(name):
             draft.forget(name)
     ready = [name for name in draft.members if name in records and name in known_to_ranks]
-    if leavers:  # a drain does not wait for a member that is silent or restarting
-        wanted = [name for name in wanted if name in records] or wanted
     draft.even_out(wanted, ready)
 
 

@@ -50,6 +50,7 @@ class Record(Struct, frozen=True):
     started_s: float = 0.0  # the date
     memory_bytes: int = 0
     drives_bytes: int = 0
+    is_weighed: bool = True  # or else its weight is a stopgap, by which no other node may go
 
 
 @dataclass(frozen=True)

@@ -25,7 +25,7 @@ from kvpact.cluster.node.followers import Followers
 from kvpact.cluster.node.handover import Giver, Ranges, answer_hand
 from kvpact.cluster.node.layout import Mapped
 from kvpact.cluster.node.probes import Probes
-from kvpact.cluster.node.weight import weight_in
+from kvpact.cluster.node.weight import Choice, earlier_in, most_bytes
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
@@ -86,7 +86,7 @@ class Member:
         asks the `seeds`."""
         self.etcd_trouble = "etcd has not answered yet"
         self._loop, self._rng = network.loop, network.rng
-        record = structs.replace(record, started_s=network.date())
+        record = structs.replace(record, started_s=network.date(), is_weighed=False)
         self._store_id, self._record, self._logs, self._seeds = store_id, record, logs, seeds
         self._errands, self._followers = Errands(network, store_id), Followers(self._news)
         self._ranges = ranges = Ranges(record.volume)
@@ -106,7 +106,7 @@ class Member:
         self._is_idle = False  # as of the last turn
         self._was_in = self._is_out = False  # by a map that was current; and as drained
         self._out_s = inf
-        self._is_weighed = False
+        self._has_chosen = False  # a weight
         self._relocations: Relocations | None = None
         self._has_relocated = False  # it has told others of an address that the map lacks
         self._hear_map(packed_map)
@@ -235,9 +235,10 @@ class Member:
             self._was_in |= self._record.volume.name in names(current.members)
         self._check_caught_up()
 
-    def weigh(self, weight: int) -> None:
-        self._is_weighed = True
-        self._become(capacity_bytes=weight)
+    def weigh(self, choice: Choice) -> None:
+        self._has_chosen = True
+        self._become(capacity_bytes=choice.weight)
+        self._record = structs.replace(self._record, is_weighed=choice.is_final)
 
     def rename(self, name: str) -> None:
         """It is then a newcomer that has other nodes' blocks, and hands those over as usual."""
@@ -303,8 +304,8 @@ class Member:
             self._latest = current.id
         self._map_id, self._packed_map = current.id, packed_map
         # An editor may let it in before it has read etcd, and a weight that has risen stays.
-        if not self._is_weighed and (earlier := weight_in(current, self._record.volume)):
-            self._become(capacity_bytes=min(earlier, self._record.memory_bytes))
+        if not self._has_chosen and (earlier := earlier_in(current, self._record.volume).weight):
+            self._become(capacity_bytes=min(earlier, most_bytes(self._record)))
         owned, own = self._ranges.owned, self._record.volume
         self._ranges.follow(current)
         layout = Mapped(current, own.name, own.address, self._ranges.owned)

@@ -36,7 +36,14 @@ from kvpact.cluster.map.silences import Finding
 from kvpact.cluster.map.storemap import Volume, names
 from kvpact.cluster.node.attendance import Attendance, Role, record_ttl_s
 from kvpact.cluster.node.member import Member, View
-from kvpact.cluster.node.weight import Standing, weigh, weight_in
+from kvpact.cluster.node.weight import (
+    Choice,
+    Earlier,
+    Standing,
+    earlier_in,
+    is_unchanged,
+    weigh,
+)
 from kvpact.cluster.timing import (
     ALIVE_TTL_S,
     CALL_TIMEOUT_S,
@@ -100,7 +107,9 @@ class Rounds:
         self._etcd, self._member, self._host, self._rng = etcd, member, host, rng
         self._log, self._editor = EtcdLog(etcd), MapEditor(rng)
         self._attendance = Attendance(rng)
-        self._standing, self._weight = standing, 0
+        self._standing, self._choice = standing, Choice(0, is_final=False)
+        self._earlier: Earlier | None = None
+        self._weighed_for: object = None  # what it knew of the other nodes then
         self._may_rename = False
         self._has_begun = self._has_run_in_it = self._is_probing = False
         self._seen, self._is_saved = b"", True  # the map
@@ -157,7 +166,8 @@ class Rounds:
         if change := self._pass_on_nodes(snapshot, before):
             self._etcd.commit(change)
             return 0.0
-        self._weight = self._weight or self._weigh(snapshot, before.record)
+        if not self._choice.is_final:
+            self._weigh(snapshot, before)
         self._crowd_gap_s = min(snapshot.live_count / RECORDS_A_SECOND, ROUND_S)
         role = self._attendance.choose(snapshot, volume.name, _needs_record(snapshot, before))
         own = snapshot.records.get(volume.name)
@@ -240,23 +250,23 @@ class Rounds:
         process may have been in another of the same name."""
         return view.record.volume.has_directory or self._has_run_in_it
 
-    def _weigh(self, snapshot: Snapshot, own: Record) -> int:
-        """In a large store the editors stand for all nodes, since a whole fleet may be starting."""
-        current, volume, saved = snapshot.map, own.volume, self._standing
-        records = snapshot.records.values()
-        if any(each.drives_bytes for each in (own, *records)) and current and not snapshot.is_large:
-            records = self._etcd.snapshot().records.values()
-        others = [
-            each
-            for each in records
-            if current and each.volume.name != volume.name and each.volume.address != volume.address
-        ]
-        weight = weigh(own, weight_in(current, volume), saved, others)
+    def _weigh(self, snapshot: Snapshot, view: View) -> None:
+        """In a crowd the editors stand for all nodes, since a whole fleet may be starting."""
+        own, saved, records = view.record, self._standing, snapshot.records
+        current = snapshot.map or (view.map if self._knows_store(view) else None)
+        if self._weighed_for == (known := (current and current.id, snapshot.live_count)):
+            return
+        earlier = self._earlier = self._earlier or earlier_in(current, own.volume)
+        has_all = len(records) >= snapshot.live_count
+        if current and not (has_all or snapshot.is_crowded or is_unchanged(own, earlier, saved)):
+            records = self._etcd.snapshot().records
+        self._choice = weight, is_final = weigh(own, earlier, saved, current, records.values())
+        self._weighed_for = known
         standing = Standing(saved.name, own.memory_bytes, own.drives_bytes, weight)
-        if standing != saved and (saved.weight or weight != own.memory_bytes):
+        is_needed = saved.weight or own.drives_bytes or weight != own.memory_bytes
+        if is_final and is_needed and standing != saved:
             self._standing = standing
             self._host.save_standing(standing)
-        return weight
 
     def _rename(self) -> bool:
         """For a node that has served, and whose id a copy of its folders has taken. Each of the two
@@ -270,7 +280,7 @@ class Rounds:
         return True
 
     def _hand_over(self, snapshot: Snapshot, entries: list[bytes]) -> View:
-        self._member.weigh(self._weight)
+        self._member.weigh(self._choice)
         self._member.hear_etcd(snapshot.map, snapshot.packed_map, entries)
         return self._member.view()
 
@@ -367,6 +377,7 @@ class Rounds:
         )
         is_wrong = own.report.clean_at > (view.map.version if view.map else 0)
         is_wrong |= own.rack != view.record.rack
+        is_wrong |= (own.volume, own.is_weighed) != (view.record.volume, view.record.is_weighed)
         if not (is_listed or is_wrong or report.strays != own.report.strays):
             return None
         put = {LIVE + name: json.encode(view.record)}
@@ -424,7 +435,7 @@ def _is_newcomer(snapshot: Snapshot, volume: Volume) -> bool:
 
 
 def _has_reason_to_visit(view: View) -> bool:
-    return not (view.is_polled and is_large(view.map))
+    return not (view.is_polled and is_large(view.map) and view.record.is_weighed)
 
 
 def _needs_record(snapshot: Snapshot, view: View) -> bool:

@@ -274,6 +274,8 @@ class Admin:
                     self._latest, deadline_s = current.id, time.monotonic() + timeout_s
                 if done(snapshot):
                     return snapshot
+            if timeout_s and snapshot.restarting:  # a share waits for that node, but not for long
+                deadline_s = time.monotonic() + timeout_s
             if time.monotonic() > deadline_s:
                 if not (timeout_s and snapshot.records and current and current.holders()):
                     raise TimeoutError(f"after {timeout_s:g} s, {failure}")

@@ -135,7 +135,9 @@ class Shelf:
         )
 
     def lacks_a_drive(self, pieces: Sequence[Piece]) -> bool:
-        """For these, which its memory has no room for. A sick drive may become well again."""
+        """For these, which would evict without it. A sick drive may become well again."""
+        if self._tier and any(bay.is_out_for_now for bay in self._tier.bays):
+            return self.free_share_with(pieces) < HEADROOM_SHARE
         free_bytes = self._index.arena.free_bytes - _size_bytes(pieces)
         is_short = free_bytes < self.capacity_bytes * HEADROOM_SHARE
         return is_short and self._tier is not None and not self._tier.may_take_blocks

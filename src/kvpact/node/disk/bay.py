@@ -21,7 +21,7 @@ from typing import Any, NamedTuple, Protocol, TypeVar
 from kvpact.node.disk.drive import Block, Drive, Finding, Reading
 from kvpact.node.disk.index import DriveIndex
 from kvpact.node.disk.layout import Change, Entry, Label, Region, Trailer, Wear
-from kvpact.node.disk.retries import Retries
+from kvpact.node.disk.retries import BAD_SECTOR_S, Retries
 from kvpact.node.disk.ring import Ring
 from kvpact.node.disk.seam import Device, Port, Record
 from kvpact.node.disk.wipe import DriveWipe, ExpiryWipe, Stride
@@ -215,6 +215,12 @@ class Bay:
     def may_take_blocks(self) -> bool:
         """Now, or probably soon."""
         return self._now - self._took_blocks_s <= RECOVERY_S
+
+    @property
+    def is_out_for_now(self) -> bool:
+        """Whether it takes no blocks, but its room still counts. A dead drive must not keep
+        second copies from a full node for ever."""
+        return 0 < self._now - self._took_blocks_s <= BAD_SECTOR_S and not self.is_starting
 
     @property
     def is_writing(self) -> bool:

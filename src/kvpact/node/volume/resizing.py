@@ -27,9 +27,11 @@ def resize(
     arena, end = Arena(len(blocks)), Arena(capacity_bytes).capacity_bytes
     held = read_all(old, arena)
 
-    def worth(each: _Held) -> tuple[bool, float]:
+    def worth(each: _Held) -> tuple[bool, bool, float]:
+        """A drive that has taken over a retention may be gone, which nobody knows yet."""
         _, segment = each
-        return segment.retained_s > timer_s and not segment.is_passed_on, segment.origin.written_s
+        is_retained = segment.retained_s > timer_s
+        return is_retained and not segment.is_passed_on, is_retained, segment.origin.written_s
 
     least_bytes = int(sum([each[1].total_bytes for each in held if worth(each)[0]]) / MOST_SHARE)
     if end < min(arena.capacity_bytes, least_bytes):
