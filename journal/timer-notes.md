@@ -9,7 +9,7 @@ So a drive that returned set the timer back by its whole absence (K1192). The ti
 
 1. **All notes come from the place with the latest clock note.** That is the highest timer, but for one case: a run from a stale drive alone forks the timer, and taking the higher would end that run's blocks early. Only dates show a fork, so the note has one now.
    They decide unless one is missing, as from 0.12, or lies ahead of the present.
-2. **A note of one sector is rewritten in place** if its file system is full. No rule for choosing helps if no place has a newer one.
+2. **The clock note is rewritten in place** if its file system is full. No rule for choosing helps if no place has a newer one.
 3. **The uptime counts only as far as the date agrees,** unless this machine's own folder has the latest note. Clones of a virtual machine share a boot id.
 4. **A timer that had to begin without a note says so.** A drive whose note is from before that beginning takes the timer back by the reboots that it had left out, before any of its times is read.
 5. **A date counts as set back only while it is earlier than before a reboot** (K1194). 0.12 remembered for good that there had been one.
@@ -29,4 +29,4 @@ The first try did nothing for the script that had shown the bug. A node in a new
 
 ## What is left
 
-After a crash the timer goes on from its last note, which may be a minute old. That only lengthens times. A file system that copies on write may have no room even for a note in place.
+After a crash the timer goes on from its last note, which may be a minute old. That only lengthens times. A file system that copies on write may have no room even for a note in place. On a full one the other notes stay behind the clock's, as they did in 0.12.

@@ -6,6 +6,6 @@ State: Fixed
 
 **Cause.** The last drive won, however old its notes, and each note needed a new file.
 
-**Fix.** The latest place wins, and a note is rewritten in place. See [the design](../timer-notes.md).
+**Fix.** The latest place wins, and the clock note is rewritten in place. See [the design](../timer-notes.md).
 
 **Test.** [test_timer.py](../../tests/retention/test_timer.py). Two of three scripts pass. In the third no expired byte stays either, but it also wants each of two drives to take a quarter of the writes. The first takes a fifth, in the script's control too.

@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import BinaryIO
 
+from kvpact.node.volume.notes import CLOCK
 from kvpact.node.volume.saved_logs import sync_folder
 
 SECTOR_BYTES = 512
@@ -66,7 +67,8 @@ class Files:
         return b""
 
     def replace(self, name: str, data: bytes | memoryview) -> None:
-        """Whole or not at all, and synced."""
+        """Whole or not at all, and synced. A full file system still takes the note of the clock,
+        which keeps its size, and without which the next reboot would set the timer back."""
         draft = f"{name}.new"
         self.remove(draft)
         try:
@@ -76,7 +78,8 @@ class Files:
                 os.fsync(file.fileno())
         except OSError as error:
             self.remove(draft)
-            if error.errno in (errno.ENOSPC, errno.EDQUOT) and self._overwrite(name, data):
+            is_full = error.errno in (errno.ENOSPC, errno.EDQUOT)
+            if is_full and name.endswith(CLOCK) and self._overwrite(name, data):
                 return
             raise
         self.rename(draft, name)
