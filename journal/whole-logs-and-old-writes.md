@@ -24,7 +24,7 @@ That is one more reason in `Hiding`, so the search goes on to the block's next w
 | A flag in each write's record | A drive's index has no room for it, and no stored format may change |
 | Mark the old writes, whose number is fixed at the start | A drive that opens late brings more. A mark that is lost would serve a banned block |
 | Mark the new ones on a node that had files, and the old ones on a node that began empty | The prototype did, and it passed the scripts. It has two modes, and in the second a lost mark leaks |
-| **Always mark the new ones** | A lost mark is a miss. A new node marks too, until its log is first whole |
+| **Always mark the new ones** | A lost mark is a miss. A new node marks too, until its log is first whole, since it may be given old writes |
 
 A mark is a window of 64 stamps, for one store. Release 0.12 used spans of 4,096, which an old offload shares with a new one 64 times as often.
 Marks are never dropped for their age ([K1187](bugs/K1187-busy-node-withholds-new-blocks.md)). When they have doubled, a scan of the node drops those whose writes are gone.
@@ -63,6 +63,8 @@ snapshots from that stop. The rank has seen the same last processes, the same si
 - `kvpact status` called the withholding nodes `degraded`. Two scripts that wait for the running nodes to be `ok` then never went on, as an operator's would not. The cause now stands with the node that is awaited.
 - It would also have failed after any reboot of all nodes, until a replica came. That replica vouches before its first request, so `status` says nothing of it.
 - Ranks looked for whole logs only on behalf of nodes that withheld. A large new store would then never have had one. They now look for every node whose log is not whole.
+- The seal in memory was named by a random token, so one that a start could not match stayed, and could be matched later ([K1353](bugs/K1353-earlier-seal-vouches.md)).
+- We trusted no seal of 0.12, and took the never-whole store for a corner. A roll of such a store then hid every block ([K1352](bugs/K1352-no-log-is-ever-whole.md)).
 
 ## Cost
 
@@ -70,5 +72,4 @@ snapshots from that stop. The rank has seen the same last processes, the same si
 - The first replicas of a new store read every node's log, 16 at a time, until one is whole. That was not measured on a large store.
 - While its log is not whole, a node keeps one or two numbers in a set, and makes one small write to `/dev/shm`, for each batch that it stores. A whole node does one more test for each request.
 - The new blocks of a drive that is away during a scan count as old when it returns.
-- The first start of this release withholds until a rank vouches, since a seal of 0.12 has no part in memory.
 - A node with files leaves one small file in `/dev/shm` until the next reboot.
