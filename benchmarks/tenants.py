@@ -21,6 +21,7 @@ from typing import NamedTuple
 from xxhash import xxh3_128_digest
 
 from kvpact.keys.identity import tenant_id
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.protocol.messages import HELD, Offload, Part
 from kvpact.protocol.terms import Terms
@@ -75,7 +76,7 @@ def serve(index, request, tag):
     tenant = tenant_id(request.tenant)
     names = [xxh3_128_digest(b"%b%d" % (tenant, number)) for number in request.chain]
     blocks = [names[0][:4] + name[4:] for name in names]
-    held, _ = index.holdings(blocks, index.order, ())
+    held, _ = index.holdings(blocks, index.order, (), SHOW_ALL)
     successors = b"".join(block[4:8] for block in blocks[1:]) + bytes(4)
     index.published.walk(blocks, held, successors, request.at_s, 0.0)
     hits = len(held) - len(held.lstrip(HELD))

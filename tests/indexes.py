@@ -4,6 +4,7 @@ from array import array
 from itertools import count
 from math import inf
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
 from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
@@ -126,20 +127,23 @@ def retire(index, generation, disk=None):
 
 
 def held(index, blocks, wanted=()):
-    return [code == codes.HIT for code in index.find(blocks, index.order, array("Q", wanted))[0]]
+    return [
+        code == codes.HIT
+        for code in index.find(blocks, index.order, array("Q", wanted), SHOW_ALL)[0]
+    ]
 
 
 def walk(index, blocks, now=0.0):
     """As a node answers when it is asked about a whole chain."""
     successors = b"".join(block[-SUCCESSOR_BYTES:] for block in blocks[1:]) + bytes(SUCCESSOR_BYTES)
-    holdings, _ = index.holdings(blocks, index.order, ())
+    holdings, _ = index.holdings(blocks, index.order, (), SHOW_ALL)
     return index.published.walk(blocks, holdings, successors, now, index.clock_s)
 
 
 def served(index, blocks, wanted=()):
     """The stamp, extents and sums of each block that a reader would get."""
     found = {}
-    for _, segment, start, stop in index.find(blocks, index.order, array("Q", wanted))[1]:
+    for _, segment, start, stop in index.find(blocks, index.order, array("Q", wanted), SHOW_ALL)[1]:
         size, ranks = segment.origin.size, segment.origin.ranks
         for at in range(start, stop):
             extents = index.arena.slices([segment.starts[at]], 0, size)

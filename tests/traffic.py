@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from indexes import BLOCKS, Disk, hand_over, part_of, retire, revoke, served, walk
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.protocol import codes
@@ -166,7 +167,7 @@ class Traffic:
             wanted = [self.rng.choice(list(self.stored))]
             blocks = [self.stored[wanted[0]].block]
         if found := served(index, blocks, wanted):
-            stretches = index.find(blocks, index.order, array("Q", wanted))[1]
+            stretches = index.find(blocks, index.order, array("Q", wanted), SHOW_ALL)[1]
             self.lent.append((index.published.lend(stretches), found))
         index.published.touch(blocks, self.now)
 

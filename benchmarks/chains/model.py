@@ -31,6 +31,7 @@ from kvpact.executor.matching.walk import Walk
 from kvpact.harness.workloads.trace_file import read_trace
 from kvpact.keys.chains import WIDTH, Groups, owner
 from kvpact.keys.identity import digest, split_ids
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
 from kvpact.protocol.messages import SUCCESSOR_BYTES, Offload, Part
@@ -155,7 +156,7 @@ class Nodes:
     def _answer(self, place, blocks, successors, answered):
         index = self.indexes[node := self.node_of(place)]
         self.asked[node] += 1
-        held, _ = index.holdings(blocks, index.order, ())
+        held, _ = index.holdings(blocks, index.order, (), SHOW_ALL)
         answered(index.published.walk(blocks, held, successors, self.now, 0.0))
 
     def _by_node(self, hashes, places):

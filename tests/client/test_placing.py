@@ -17,6 +17,7 @@ from kvpact.executor.matching.spares import first_entries
 from kvpact.executor.matching.walk import NARROW_CUTS, Walk
 from kvpact.keys.chains import LANE_BLOCKS, PIECE_BLOCKS, WIDTH, Cursor, Groups, homes
 from kvpact.keys.identity import split_ids
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.index.published import Published
 from kvpact.node.memory.arena import footprint
@@ -159,7 +160,7 @@ class Nodes:
     def _answer(self, number, node, blocks, successors, answered):
         self._round, self.rounds = number, max(self.rounds, number)
         index = self.indexes[node]
-        held, _ = index.holdings(blocks, index.order, ())
+        held, _ = index.holdings(blocks, index.order, (), SHOW_ALL)
         if self.stops_at_gaps:
             held = held.partition(b"\0")[0].ljust(len(held), b"\0")
         reach = index.published.walk(blocks, held, successors, self.now, 0.0)

@@ -10,6 +10,7 @@ from indexes import complete, stamps_of
 from kvpact.node.disk.budget import Allowance
 from kvpact.node.disk.seam import Disks, Port
 from kvpact.node.disk.tier import Tier
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.protocol import codes
 from kvpact.protocol.keeping import Keeping
@@ -106,7 +107,7 @@ class Rig:
         return stored
 
     def has(self, blocks, stamps=()):
-        outcome, _ = self.index.look_up(blocks, self.index.order, array("Q", stamps))
+        outcome, _ = self.index.look_up(blocks, self.index.order, array("Q", stamps), SHOW_ALL)
         return [code == codes.HIT for code in outcome]
 
     def in_memory(self, blocks):
@@ -141,7 +142,9 @@ class Rig:
         return hits + [False] * (len(blocks) - len(hits))
 
     def _extents(self, block, stamp):
-        for _, segment, at, _ in self.index.find([block], self.index.order, array("Q", [stamp]))[1]:
+        for _, segment, at, _ in self.index.find(
+            [block], self.index.order, array("Q", [stamp]), SHOW_ALL
+        )[1]:
             extents = self.index.arena.slices([segment.starts[at]], 0, segment.origin.size)
             return segment.stamps[at], extents
         return None

@@ -11,6 +11,7 @@ from retention.prompts import Prompt, flood, replica_of, run
 from kvpact import MissCause, Reason
 from kvpact.cli import main
 from kvpact.node.index.causes import causes_of
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.memory.departures import Departures
 from kvpact.protocol import details
 from kvpact.protocol.revocations import retirement, withdrawal
@@ -69,10 +70,12 @@ def test_a_drive_tells_why_its_blocks_have_gone():
     blocks = [*rig.store(run_of(rng, 1), terms=Terms(expire_s=9)), *rig.store(run_of(rng, 1))]
     rig.settle(10)
     rig.restart()
-    assert causes_of(rig.index, blocks, bytes(rig.has(blocks))) == bytes([details.EXPIRED])
+    assert causes_of(rig.index, blocks, bytes(rig.has(blocks)), True, SHOW_ALL) == bytes(
+        [details.EXPIRED]
+    )
     while rig.has(blocks)[1]:
         rig.store(run_of(rng, 8))
-    assert causes_of(rig.index, blocks[1:], b"\0") == bytes([details.EVICTED])
+    assert causes_of(rig.index, blocks[1:], b"\0", True, SHOW_ALL) == bytes([details.EVICTED])
 
 
 def test_a_block_on_a_drive_is_called_revoked_only_if_it_is():
@@ -83,7 +86,7 @@ def test_a_block_on_a_drive_is_called_revoked_only_if_it_is():
     rig.settle(10)
     rig.restart()
     rig.index.revoke([retirement(b"o" * 16), withdrawal(stamp, 1)])
-    found = causes_of(rig.index, [sound, retired, withdrawn], bytes(3))
+    found = causes_of(rig.index, [sound, retired, withdrawn], bytes(3), True, SHOW_ALL)
     assert list(found) == [details.LOST, details.REVOKED, details.REVOKED]
 
 

@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from indexes import run_of, stamps_of
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.memory.segment import Origin
 from kvpact.protocol import codes
@@ -29,7 +30,7 @@ def test_a_copy_takes_no_other_blocks_expiry(is_settled, ends_s):
     keepings = index.keeper.keepings(blocks, array("Q", stamps))
     assert [(each.expires_s, each.date_s) for each in keepings] == [(s, 1000 + s) for s in ends_s]
     index.clock_s = 15
-    found = index.look_up(blocks, index.order, array("Q", stamps))[0]
+    found = index.look_up(blocks, index.order, array("Q", stamps), SHOW_ALL)[0]
     assert [code == codes.HIT for code in found] == [end_s > 15 for end_s in ends_s]
 
 

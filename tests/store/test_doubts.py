@@ -7,6 +7,7 @@ import pytest
 from indexes import BLOCKS, Disk, complete, held, run_of, stamps, stamps_of, store
 from traffic import Traffic
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.protocol import codes
@@ -60,7 +61,9 @@ def test_two_stored_writes_of_a_block_are_both_kept(first_verdict, restarts):
 def test_the_room_of_a_write_in_doubt_is_not_reused_while_a_reader_has_it():
     index = Index(GRAIN_BYTES)
     tag, _ = complete(index, BLOCKS[:1])
-    loan = index.published.lend(index.find(BLOCKS[:1], 0, array("Q", stamps_of(tag, 1)))[1])
+    loan = index.published.lend(
+        index.find(BLOCKS[:1], 0, array("Q", stamps_of(tag, 1)), SHOW_ALL)[1]
+    )
     index.settle(tag, ABORT)
     assert complete(index, BLOCKS[1:2])[1] == bytes([codes.STORE_FULL])
     index.published.take_back(loan)
@@ -121,9 +124,9 @@ def test_nobody_waits_for_an_orphan_and_a_new_write_is_served_before_it():
     index = Index(1 << 20)
     tag, verdict = complete(index, BLOCKS)
     index.expire(LONG_S)
-    assert index.find(BLOCKS, index.order)[0] == bytes([codes.ABSENT]) * len(BLOCKS)
-    assert index.holdings(BLOCKS, index.order, ()) == (bytes(len(BLOCKS)), set())
-    assert not index.awaited(BLOCKS, index.order) and not index.awaits_verdicts
+    assert index.find(BLOCKS, index.order, None, SHOW_ALL)[0] == bytes([codes.ABSENT]) * len(BLOCKS)
+    assert index.holdings(BLOCKS, index.order, (), SHOW_ALL) == (bytes(len(BLOCKS)), set())
+    assert not index.awaited(BLOCKS, index.order, SHOW_ALL) and not index.awaits_verdicts
     index.clock_s = LONG_S
     new = store(index, BLOCKS[:2], now=LONG_S)
     index.settle(tag, verdict)

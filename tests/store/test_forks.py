@@ -7,6 +7,7 @@ from itertools import pairwise
 import pytest
 from indexes import complete, hand_over, run_of, store, walk
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.memory.forks import COPY_GAP_S, SHARED_CHAINS, SHARED_WINDOW_S, VIRAL_COPY_GAP_S
 from kvpact.protocol.messages import HELD, PENDING
@@ -63,10 +64,10 @@ def test_a_fork_point_stays_one_when_its_block_is_written_again(walker):
 def test_a_block_is_pending_only_while_its_write_may_have_been_agreed(walker):
     index, longer = walker.index, walker.branch(20)
     tag, verdict = complete(index, longer[20:])
-    assert index.holdings(longer, index.order, ()) == (HELD * 20 + PENDING * 3, {tag})
-    assert index.holdings(longer, index.order, {tag}) == (HELD * 20 + bytes(3), {tag})
+    assert index.holdings(longer, index.order, (), SHOW_ALL) == (HELD * 20 + PENDING * 3, {tag})
+    assert index.holdings(longer, index.order, {tag}, SHOW_ALL) == (HELD * 20 + bytes(3), {tag})
     index.settle(tag, verdict)
-    assert index.holdings(longer, index.order, ()) == (HELD * 23, set())
+    assert index.holdings(longer, index.order, (), SHOW_ALL) == (HELD * 23, set())
 
 
 def test_a_prefix_is_shared_only_while_many_different_chains_pass_it(walker):

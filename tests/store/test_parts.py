@@ -12,6 +12,7 @@ from store.test_shelf import Side, pair
 
 from kvpact.net._pump import gather, scatter
 from kvpact.net.links import ProtocolError
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.memory.extents import stored_extents
 from kvpact.node.serve.frames import arrival_extents
@@ -80,7 +81,7 @@ class Write:
         """How many of its blocks are served. Each is checked."""
         index, first, hits = index or side.index, first_stamp(self.offload.tag), 0
         stamps = array("Q", range(first, first + len(self.blocks)))
-        for at, segment, start, stop in index.find(self.blocks, index.order, stamps)[1]:
+        for at, segment, start, stop in index.find(self.blocks, index.order, stamps, SHOW_ALL)[1]:
             positions, ranks = range(at, at + stop - start), self.offload.ranks
             sums = [n << 8 | rank for n in positions for rank in range(ranks)]
             assert list(segment.sums[start * ranks : stop * ranks]) == sums
@@ -116,7 +117,7 @@ def test_every_byte_is_right_and_no_room_leaks_however_parts_come(seed):
             if rng.random() < 0.02 or all(other is not write for other, *_ in unsent + ends):
                 write.settle(side)
                 unsent = [each for each in unsent if each[0] is not write]
-                loans.append(index.published.lend(index.find(write.blocks, 0)[1]))
+                loans.append(index.published.lend(index.find(write.blocks, 0, None, SHOW_ALL)[1]))
         else:
             write, *batch = unsent.pop(rng.randrange(len(unsent)))
             ends.append((write, write.begin(side, *batch)))

@@ -8,7 +8,7 @@ import pytest
 from indexes import complete, drop, hand_over, run_of, stamps_of
 from store.sides import STORE, Side, giving_all_to
 
-from kvpact.node.index.hiding import Hiding
+from kvpact.node.index.hiding import SHOW_ALL, Hiding
 from kvpact.node.index.index import Index
 from kvpact.node.quarantine import withholding
 from kvpact.node.quarantine.seal import Seal, SealInMemory
@@ -89,7 +89,7 @@ def test_an_old_write_hides_no_new_one_that_has_an_earlier_time():
     hand_over(index, blocks, old, written_s=60.0)
     hand_over(index, blocks, new, written_s=1.0)
     quarantine.note_new(STORE, new)
-    assert list(index.look_up(blocks, index.order, None, None)[1]) == old
+    assert list(index.look_up(blocks, index.order, None, SHOW_ALL)[1]) == old
     assert shown(index, quarantine, blocks) == new
 
 

@@ -11,6 +11,7 @@ from indexes import complete, run_of, store
 from raw import RawClient, block_id
 from retention.prompts import Prompt, replica_of
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.volume.directory import DataDirectory
 from kvpact.node.volume.folder import Files
@@ -79,7 +80,7 @@ def written(path, blocks, **names):
 def held(path, capacity_bytes, blocks):
     with DataDirectory(path, capacity_bytes) as directory:
         (index := Index(capacity_bytes, directory.ledger)).restore(directory.saved)
-        return index.look_up(blocks, index.order)[0].count(codes.HIT)
+        return index.look_up(blocks, index.order, None, SHOW_ALL)[0].count(codes.HIT)
 
 
 def test_a_node_that_is_too_small_for_its_retained_blocks_does_not_start(tmp_path):

@@ -7,6 +7,7 @@ from indexes import Disk, complete, drop, held, run_of, served, store, walk
 
 from kvpact.node.eviction.ranking import Ranking
 from kvpact.node.index.costs import SEGMENT_COST_BYTES
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.volume.ledger import Ledger
 from kvpact.protocol import codes
@@ -126,7 +127,7 @@ def test_a_reload_holds_only_the_blocks_that_it_is_sending(lent):
     blocks = run_of(rng, 128)
     store(index, blocks, 1 << 20)
     sending = served(index, blocks[lent])
-    loan = index.published.lend(index.find(blocks[lent], index.order)[1])
+    loan = index.published.lend(index.find(blocks[lent], index.order, None, SHOW_ALL)[1])
     store(index, new := run_of(rng, 1), 1 << 20)
     assert sum(held(index, blocks)) == (125 if lent.stop == 128 else 127)
     assert served(index, new)[new[0]][1] not in [extents for _, extents, _ in sending.values()]

@@ -7,6 +7,7 @@ from disk.tiers import SIZE, Rig
 from indexes import BLOCKS, Disk, store
 
 from kvpact.node.disk.drive import read_label
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.memory.segment import NO_IDENTITY, Origin
 from kvpact.timing import COMMIT_S
 
@@ -21,7 +22,7 @@ def adopt(index, blocks, size, terms):
 
 
 def origins(index, blocks):
-    return [index.find([block], index.order)[1][0][1].origin for block in blocks]
+    return [index.find([block], index.order, None, SHOW_ALL)[1][0][1].origin for block in blocks]
 
 
 @pytest.mark.parametrize("terms", TERMS)

@@ -20,6 +20,7 @@ from kvpact.node.copy.pieces import digest_of, has_terms, stored_sizes
 from kvpact.node.disk.layout import Entry
 from kvpact.node.disk.tier import Tier
 from kvpact.node.disk.writer import Arrival
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.index import Index
 from kvpact.node.index.listing import Stretch
 from kvpact.node.index.staging import Staging
@@ -185,7 +186,7 @@ class Shelf:
 
     def awaited(self) -> list[bytes]:
         """The tags of the offloads whose verdicts would add blocks, apart from orphans."""
-        stagings = self._index.awaited(list(self.unsettled()), self._index.order)
+        stagings = self._index.awaited(list(self.unsettled()), self._index.order, SHOW_ALL)
         return [staging.offload.tag for staging in stagings]
 
     def orphaned(self, choose: Callable[[list[bytes]], Collection[bytes]]) -> list[Write]:
@@ -328,7 +329,7 @@ class Shelf:
         if known.keeping and self._level() < TERMS_LEVEL:
             return codes.whole(codes.UNSUPPORTED) * len(blocks)
         index.clock_s = self._clock()
-        outcome = bytearray(index.look_up(blocks, index.order, stamps)[0])
+        outcome = bytearray(index.look_up(blocks, index.order, stamps, SHOW_ALL)[0])
         for at, stamp in enumerate(stamps) if self.damaged and codes.ABSENT in outcome else ():
             if outcome[at] == codes.ABSENT and self._published.damage.shuns(stamp, index.clock_s):
                 outcome[at] = codes.OVERLOADED  # so the giver tries again
@@ -336,9 +337,9 @@ class Shelf:
             return self._grant(blocks, stamps, known.wish, known.keeping.on_arrival(index.clock_s))
         if known.in_doubt:
             return bytes(outcome).replace(codes.whole(KEPT), codes.whole(IN_DOUBT))
-        for at, segment, start, stop in index.find(blocks, index.order, stamps)[1]:
+        for at, segment, start, stop in index.find(blocks, index.order, stamps, SHOW_ALL)[1]:
             if index.doubt_about(segment, start, stop):
-                is_due = index.awaited(blocks[at : at + 1], index.order)
+                is_due = index.awaited(blocks[at : at + 1], index.order, SHOW_ALL)
                 outcome[at] = SAVING if is_due else codes.ABSENT
         for at in self._amend(blocks, stamps, known.keeping):
             outcome[at] = UNRETAINED if outcome[at] == KEPT else outcome[at]
@@ -438,7 +439,7 @@ class Shelf:
         lacked = index.lacks(
             self._terms_of(piece)[0], blocks, stamps, in_doubt=bool(piece.unsettled)
         )
-        found = index.look_up(blocks, index.order, stamps)[0]
+        found = index.look_up(blocks, index.order, stamps, SHOW_ALL)[0]
         outcome = bytearray(
             codes.STORE_FULL if is_lacked else kept if code == codes.HIT else UNWANTED
             for is_lacked, code in zip(lacked, found, strict=True)
@@ -532,7 +533,7 @@ class Shelf:
     def _find(self, writes: Sequence[Write]) -> list[Stretch]:
         index, (blocks, stamps) = self._index, _apart(writes)
         index.clock_s = self._clock()
-        return _joined(index.find(blocks, index.order, stamps)[1]) if writes else []
+        return _joined(index.find(blocks, index.order, stamps, SHOW_ALL)[1]) if writes else []
 
     def _by_earlier_time(self, stretches: list[Stretch]) -> Iterator[Stretch]:
         """So that the log gives all blocks of each the same."""

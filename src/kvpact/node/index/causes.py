@@ -14,8 +14,8 @@ def causes_of(
     index: Index,
     blocks: list[bytes],
     held: bytes,
-    any_written: bool = True,
-    hiding: Hiding | None = None,
+    any_written: bool,
+    hiding: Hiding | None,
 ) -> bytes:
     """As `Reach.causes`, for blocks that have just been looked for. `held` has a zero for each that
     was missing. `any_written` is False if no offload is writing any of them."""

@@ -11,7 +11,7 @@ from itertools import chain, compress
 from operator import itemgetter
 
 from kvpact.node.index.claims import Claims
-from kvpact.node.index.hiding import Described, Hiding
+from kvpact.node.index.hiding import SHOW_ALL, Described, Hiding
 from kvpact.node.index.listing import Stretch, stamps_in
 from kvpact.node.index.orphans import Orphans
 from kvpact.node.index.published import Published
@@ -63,8 +63,8 @@ class Finder:
         self,
         blocks: list[bytes],
         order: int,
-        wanted: "Numbers | None" = None,
-        hiding: Hiding | None = None,
+        wanted: "Numbers | None",
+        hiding: Hiding | None,
     ) -> tuple[bytes, list[Stretch]]:
         """For a reader that arrived when `self.order` was `order`: a code a block, and the hits.
         `wanted` has for each the stamp of the one write that will do, or 0 for any."""
@@ -95,8 +95,8 @@ class Finder:
         self,
         blocks: list[bytes],
         order: int,
-        wanted: "Numbers | None" = None,
-        hiding: Hiding | None = None,
+        wanted: "Numbers | None",
+        hiding: Hiding | None,
     ) -> tuple[bytes, Numbers]:
         """As `find`, but blocks on disks are hits too, and it gives each one's stamp, or 0."""
         found, stretches = self.find(blocks, order, wanted, hiding)
@@ -110,13 +110,12 @@ class Finder:
         """False only if every read of these would miss."""
         return not self._claims.none_written(blocks)
 
-    def awaited(
-        self, blocks: list[bytes], order: int, hiding: Hiding | None = None
-    ) -> list[Staging]:
+    def awaited(self, blocks: list[bytes], order: int, hiding: Hiding | None) -> list[Staging]:
         """The offloads whose verdicts may turn a miss of that reader's into a hit."""
         if not (doubted := list(self._in_doubt.keys() & blocks)):
             return []
-        missing = [doubted[at] for gap in self.published.gaps(doubted, None, hiding) for at in gap]
+        gaps = self.published.not_shown(doubted, None, hiding)
+        missing = [doubted[at] for gap in gaps for at in gap]
         doubts = {writes for block in missing for writes in self._in_doubt[block]}
         tags = sorted({writes.tag for writes in doubts if self._is_awaited(writes, order)})
         return [self._stagings[tag] for tag in tags]
@@ -126,7 +125,7 @@ class Finder:
         blocks: list[bytes],
         order: int,
         arriving: Container[bytes],
-        hiding: Hiding | None = None,
+        hiding: Hiding | None,
     ) -> tuple[bytes, set[bytes]]:
         """As `Reach.held`, and the tags of all offloads that are writing these blocks. One that is
         still `arriving` cannot have been agreed, so its blocks are not PENDING."""
@@ -151,7 +150,9 @@ class Finder:
         in doubt here counts as here only if it is `in_doubt` there too."""
         published = self.published
         if in_doubt:
-            held = [code == codes.HIT for code in self.find(blocks, self.order, stamps)[0]]
+            held = [
+                code == codes.HIT for code in self.find(blocks, self.order, stamps, SHOW_ALL)[0]
+            ]
         else:
             held = published.has(blocks, stamps)
         return [

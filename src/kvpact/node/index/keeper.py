@@ -4,6 +4,7 @@ from array import array
 from collections.abc import Callable, Iterable, Iterator
 from math import inf
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.published import Published
 from kvpact.node.memory.arena import Numbers
 from kvpact.node.memory.segment import Segment
@@ -30,7 +31,7 @@ class Keeper:
             found[at : at + stop - start] = [keeping] * (stop - start)
         if None not in found:
             return found
-        for at, on_disk in self._published.only_on_disk(blocks, stamps):
+        for at, on_disk in self._published.only_on_disk(blocks, stamps, SHOW_ALL):
             found[at] = on_disk.keeping
         doubted, writes = self.doubted(blocks), zip(blocks, stamps, strict=True)
         return [held or doubted.get(write) for held, write in zip(found, writes, strict=True)]

@@ -29,7 +29,7 @@ from kvpact.node.index.below import Below, OnDisk
 from kvpact.node.index.costs import EXTRA_MEMORY_BYTES, GHOSTS_SHARE, MEMORY_SHARE
 from kvpact.node.index.damage import Damage
 from kvpact.node.index.evictor import TURN_WORK, Evictor
-from kvpact.node.index.hiding import NO_WRITE, Ending, Hiding
+from kvpact.node.index.hiding import NO_WRITE, SHOW_ALL, Ending, Hiding
 from kvpact.node.index.lifetimes import Lifetimes
 from kvpact.node.index.pins import Pins
 from kvpact.node.index.unread import Unread
@@ -247,10 +247,14 @@ class Listing:
         others = [each for block in blocks for each in self._superseded.get(block, {}).values()]
         return dict.fromkeys(latest + others)
 
-    def gaps(
-        self, blocks: list[bytes], stamps: "Numbers | None" = None, hiding: Hiding | None = None
-    ) -> list[range]:
+    def gaps(self, blocks: list[bytes], stamps: "Numbers | None") -> list[range]:
         """Where those of these writes are that are not in memory."""
+        return self.not_shown(blocks, stamps, SHOW_ALL)
+
+    def not_shown(
+        self, blocks: list[bytes], stamps: "Numbers | None", hiding: Hiding | None
+    ) -> list[range]:
+        """As `gaps`, with those that are hidden."""
         gaps, end = [], 0
         for at, _, start, stop in self.shown(blocks, stamps, hiding):
             gaps.append(range(end, at))
@@ -258,13 +262,13 @@ class Listing:
         return list(filter(None, [*gaps, range(end, len(blocks))]))
 
     def only_on_disk(
-        self, blocks: list[bytes], stamps: "Numbers | None" = None, hiding: Hiding | None = None
+        self, blocks: list[bytes], stamps: "Numbers | None", hiding: Hiding | None
     ) -> list[tuple[int, OnDisk]]:
         """As `Below.find`."""
         if not (below := self.below):
             return []
         found = []
-        for gap in self.gaps(blocks, stamps, hiding):
+        for gap in self.not_shown(blocks, stamps, hiding):
             for at, write in below.find(blocks, stamps, gap):
                 if not (hiding and hiding.hides(blocks[at], write, write.stamp)):
                     found.append((at, write))

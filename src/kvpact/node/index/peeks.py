@@ -4,6 +4,7 @@ point, mark or copy comes of it."""
 from array import array
 from itertools import compress
 
+from kvpact.node.index.hiding import SHOW_ALL
 from kvpact.node.index.published import Published
 from kvpact.protocol.messages import PENDING, Reach
 
@@ -18,7 +19,7 @@ def peek(published: Published, blocks: list[bytes], held: bytes) -> Reach:
         reach.restored |= published.policy.is_restored(segment)
         if stop == len(segment.stamps) and segment.branches and segment.branches.is_fork:
             reach.forks.append(numbers[at + stop - start - 1])
-    for at, write in published.only_on_disk(found) if 0 in stamps else ():
+    for at, write in published.only_on_disk(found, None, SHOW_ALL) if 0 in stamps else ():
         stamps[at], branches = write.stamp, published.absent.by_block.get(found[at])
         reach.on_disk = reach.restored = True
         if write.is_fork or (branches and branches.is_fork):

@@ -10,7 +10,7 @@ from math import inf
 
 from kvpact.net.links import ProtocolError
 from kvpact.node.copy.seconding import Seconding
-from kvpact.node.index.hiding import Ending
+from kvpact.node.index.hiding import SHOW_ALL, Ending
 from kvpact.node.index.pins import retained_until
 from kvpact.node.serve.batches import unpack_ids, unpack_stamps
 from kvpact.node.serve.channel import Channel
@@ -36,7 +36,7 @@ class Amending:
         # An offload's writes got their time after it began.
         self._own_s = self._wanted.retained_s - amendment.age_s - RECOVERY_S
         self._is_readers = amendment.is_readers
-        self._found = self._index.look_up(self._blocks, self._index.order, stamps)[0]
+        self._found = self._index.look_up(self._blocks, self._index.order, stamps, SHOW_ALL)[0]
         self._writes, copying = list(zip(self._blocks, stamps, strict=True)), channel.node.copying
         expires = amendment.expire_s is not None
         self._outlasting = self._find_outlasting(lookup.filter) if expires else {}
@@ -82,7 +82,7 @@ class Amending:
     def _awaits_verdict(self) -> bool:
         """A write in doubt cannot be renewed."""
         is_renewal, index = self._is_readers and self._until_s, self._index
-        return bool(is_renewal and index.awaited(self._blocks, index.order))
+        return bool(is_renewal and index.awaited(self._blocks, index.order, SHOW_ALL))
 
     def _wake(self) -> None:
         self._channel.node.settled = True
