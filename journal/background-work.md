@@ -57,3 +57,15 @@ A ring that has been overwriting has no free region, so copying the next one ove
 ## Wrong guesses
 
 A commit with nothing to commit counted as a write that had succeeded. Once commits no longer rode on the move's writes, a drive that failed every write seemed well again every few seconds. Such a commit now makes no call.
+
+[Random orders on small, crowded drives](../tests/disk/test_crowded_rings.py) then failed 18 of 160 seeds. The code before these changes failed 79.
+
+| Cause | Fix |
+|---|---|
+| Notes took room that the gap did not allow for | They count, and none goes with a rewrite in place |
+| A large block began a region wider than the gap | Regions that are yet to be carried fence it in |
+| Those, and the regions that it passes over, were all that the ring had | They give way before a write fails |
+| With all others spared, one call came round to the retained blocks that it had just written | A drive spares those until the loop has heard of them |
+| After a restart two drives had one write, and the first lacked its retention | A search gives the copy that is retained longest |
+
+Five of 1,200 seeds still lose a few blocks in a move: [K1320](bugs/K1320-move-evicts-from-crowded-drives.md).

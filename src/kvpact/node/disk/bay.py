@@ -611,13 +611,19 @@ def find(
     bays: list[Bay], blocks: list[bytes], stamps: "Numbers | None", among: range, mark: int = 0
 ) -> Iterator[tuple[int, Spot]]:
     """As `Below.find`, with a `mark` as in `DriveIndex.find`."""
-    first, last = among.start, -1
+    first = among.start
     blocks, stamps = blocks[first : among.stop], stamps and stamps[first : among.stop]
     each = [
         zip(bay.index.find(blocks, stamps, mark), repeat(bay))
         for bay in bays
         if bay.is_readable and bay.is_indexed
     ]
-    for (at, region, entry), bay in each[0] if len(each) == 1 else merge(*each, key=itemgetter(0)):
-        if at > last:
-            yield first + (last := at), Spot(bay, region, entry)
+    if len(each) == 1:
+        for (at, region, entry), bay in each[0]:
+            yield first + at, Spot(bay, region, entry)
+        return
+    for at, same in groupby(merge(*each, key=itemgetter(0)), lambda found: found[0][0]):
+        # After a restart two drives may have one write, and only one of them its retention.
+        spots = [Spot(bay, region, entry) for (_, region, entry), bay in same]
+        copies = [spot for spot in spots if spot.stamp == spots[0].stamp]
+        yield first + at, max(copies, key=lambda spot: spot.entry.retained_s)

@@ -11,7 +11,7 @@ Carrying is background work while the ring is some way off, and *urgent* once th
 come to those blocks.
 """
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 from itertools import islice
 from operator import attrgetter
 
@@ -19,7 +19,7 @@ from kvpact.node.disk.bay import Bay
 from kvpact.node.disk.compaction import Compaction
 from kvpact.node.disk.layout import Entry, Region
 
-CALL_BLOCKS = 256
+CALL_BLOCKS, BATCH_NOTES = 256, 4096  # in one call
 # Of a region. Retention has at most 40% of a drive, so a fifth of the regions always have less.
 MOST_RETAINED_SHARE = 1 / 2
 # How far it looks ahead of the ring: so many writes, and so many regions beyond those.
@@ -38,6 +38,10 @@ class Carrying:
         self._compaction, self._write_bytes = compaction, write_bytes
         # By whether it is urgent: the newest region when it began. So it ends within one round.
         self._up_to: dict[bool, Region] = {}
+        self._fenced: set[Region] = set()  # see `_fence`
+        assert bay.drive
+        bay.drive.spared.append(self._fenced)
+        self.is_in_place = False  # what was last taken. That call has no room for notes
 
     @property
     def is_behind(self) -> bool:
@@ -58,13 +62,24 @@ class Carrying:
         """For one call. Nothing once the way is clear."""
         last = self._up_to.setdefault(is_urgent, self._ring.newest)
         carried, size_bytes = self._in_place(is_urgent, last), 0
+        self.is_in_place = bool(carried)
         for region, entry in () if carried else islice(self._due(is_urgent, last), CALL_BLOCKS):
             carried.setdefault(region, []).append(entry)
             if (size_bytes := size_bytes + entry.footprint) >= self._write_bytes:
                 break
         if not carried:
             del self._up_to[is_urgent]
+        self._fence(but_for=carried if self.is_in_place else ())
         return carried
+
+    def _fence(self, but_for: Container[Region]) -> None:
+        """A new region is as wide as its first block wants. It must not reach into old blocks."""
+        self._fenced.clear()
+        if self._keeps_all:
+            size_bytes = self._compaction.gap_bytes(is_urgent=False) + 2 * self._ring.widest_bytes
+            for region in self._ring.within(size_bytes, self._bay.packed.__contains__):
+                if region not in but_for and any(self._index.served_in(region)):
+                    self._fenced.add(region)
 
     def _in_place(self, is_urgent: bool, last: Region) -> Carried:
         """A ring that has been overwriting has no gap yet. To make one, it rewrites all of the next
@@ -74,14 +89,19 @@ class Carrying:
         if not self._keeps_all:
             return {}
         self._with_holes(is_urgent)
-        call_bytes = self._write_bytes + max(index.sizes, default=0) - ring.rest_bytes
+        call_bytes = self._write_bytes + 2 * max(index.sizes, default=0) - self._rest_bytes
         for region in ring.within(
             call_bytes, lambda each: each in packed or each in index.retaining
         ):
             if region <= last and (entries := sorted(index.served_in(region), key=_sector)):
-                packed.update(ring.following(region))  # or the new region could reach into that
                 return {region: entries}
         return {}
+
+    @property
+    def _rest_bytes(self) -> int:
+        """Of the newest region, after the notes that the next call may bring."""
+        ring = self._ring
+        return ring.rest_bytes - min(len(self._index.notes), BATCH_NOTES) * ring.note_bytes
 
     @property
     def _keeps_all(self) -> bool:
@@ -103,7 +123,7 @@ class Carrying:
         """The regions that make up the gap, but for those that are `Bay.packed`, which it notes.
         Those have at most half of the holes beyond the gap, so the others have enough."""
         index, label = self._index, self._bay.label
-        gap_bytes = self._compaction.gap_bytes(is_urgent) - self._ring.rest_bytes
+        gap_bytes = self._compaction.gap_bytes(is_urgent) - self._rest_bytes
         least_share = (index.hole_bytes - gap_bytes) / label.capacity_bytes / 2
 
         def is_packed(region: Region) -> bool:

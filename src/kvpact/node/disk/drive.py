@@ -82,7 +82,10 @@ class Drive:
         """It gets the `new` label, and so is empty, unless it has one of that node and capacity."""
         self.written_bytes = 0  # by this process, with all overheads
         self.wear = Wear()  # as it was found, or is to be saved
+        # The ring never overwrites those in the first, and the others only if it has nowhere else.
         self.spared: list[Container[Region]] = []
+        # Have got retained blocks in this call, so the loop has yet to spare them. It clears this.
+        self.unheard: set[Region] = set()
         self.listed: Callable[[Region], bytes] = lambda _: b""  # a region's entries, by the index
         self.unread: dict[int, range] = {}  # by a header's cell: those that its region may have
         self.expiries = ExpiredCells()
@@ -329,6 +332,8 @@ class Drive:
             self._write(self.label.cell_at(self._last.first) + first, buffers)
             self._pending.append(layout.summary_of(entry for entry, _ in placed))
             self._entries += len(placed)
+            if any(entry.retained_s and entry.size for entry, _ in placed):
+                self.unheard.add(self._last)
             self._tell(Change(self._last, entries))
         return len(placed)
 
@@ -456,20 +461,25 @@ class Drive:
 
     def _next_region(self, least: int, wanted: int) -> Region:
         """Of so many cells."""
-        cells, first = self.label.cells, self._last.stop
+        cells = self.label.cells
         unread = {cell for some in self.unread.values() for cell in some}
-        for _ in range(cells):
-            first = first if first + least <= cells else 0
-            region = self._next = Region(self._last.number + 1, first, min(first + wanted, cells))
-            spared = [
-                at
-                for at in range(first, region.stop)
-                if at in unread or any(self._regions.get(at) in each for each in self.spared)
-            ]
-            if (stop := min(spared, default=region.stop)) >= first + least:
-                self._next = region._replace(stop=stop)
-                return self._next
-            first = stop + 1
+        for avoided in self.spared, self.spared[:1]:
+            first = self._last.stop
+            for _ in range(cells):
+                first = first if first + least <= cells else 0
+                region = Region(self._last.number + 1, first, min(first + wanted, cells))
+                self._next = region
+                spared = [
+                    at
+                    for at in range(first, region.stop)
+                    if at in unread
+                    or self._regions.get(at) in self.unheard
+                    or any(self._regions.get(at) in each for each in avoided)
+                ]
+                if (stop := min(spared, default=region.stop)) >= first + least:
+                    self._next = region._replace(stop=stop)
+                    return self._next
+                first = stop + 1
         self._next = self._last
         raise OSError(errno.ENOSPC, "retained blocks lie in all its regions")
 

@@ -10,7 +10,7 @@ A block whose read has failed is *unread*. No search finds it, so it can be stor
 keeps its place and its retention, and is found again once it has been read.
 """
 
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection, Iterator, Sequence
 from itertools import islice
 from math import inf
@@ -77,6 +77,7 @@ class DriveIndex:
         self._retained: dict[Region, Counter[float]] = {}  # their room, by when that ends
         self.noted: dict[Region, bytearray] = {}  # the ids and stamps that its notes are for
         self.notes: dict[tuple[bytes, int], Entry] = {}  # that the drive has yet to commit
+        self.departures = OrderedDict[tuple[bytes, int], None]()  # that have no note yet
         self.is_amended = False  # so an entry that was found a while ago may be out of date
         # By id and stamp: the copies that later ones have replaced, until those are committed.
         self.replaced: dict[tuple[bytes, int], list[tuple[DriveIndex, Region, Entry]]] = {}
@@ -304,7 +305,14 @@ class DriveIndex:
         """As `discard`, and a start will not list it either. Or it would be given again, long after
         the taker has evicted it, and take the room of newer blocks."""
         if self.discard(block, stamp):
-            self.notes[block, stamp] = _departure_of(block, stamp)
+            self.departures[block, stamp] = None
+
+    def note_departures(self, most: int) -> None:
+        """Makes notes of the first of `departures`."""
+        for _ in range(most):
+            write = self.departures.popitem(last=False)[0]
+            if not any(self._places(WRITE.pack(*write))):
+                self.notes[write] = _departure_of(*write)
 
     def take_notes(self, most: int, coming: Collection[tuple[bytes, int]]) -> list[Entry]:
         """To be written after those writes. They stay in `notes` until they are committed."""

@@ -68,5 +68,9 @@ class Retainer:
                 self._writer.offer_retained(segment, is_handed)
             return False
         keeping = segment.keeping
-        is_kept = all(bay.amend(region, entry, keeping) for bay, region, entry in spots)
+        is_kept = all(
+            bay.amend(region, entry, keeping, is_promised=True) for bay, region, entry in spots
+        )
+        if is_overdue and not is_kept:  # the ring cannot spare the place where it lies
+            self._writer.offer_retained(segment, is_handed)
         return is_kept and all(bay.has_saved(region, entry) for bay, region, entry in spots)

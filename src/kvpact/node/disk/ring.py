@@ -63,10 +63,6 @@ class Ring:
     def size_bytes(self, region: Region) -> int:
         return (region.stop - region.first) * self._label.cell_bytes
 
-    def following(self, region: Region) -> list[Region]:
-        """The one that begins where this ends, if there is one."""
-        return [self._by_first[region.stop]] if region.stop in self._by_first else []
-
     def within(self, size_bytes: int, passes_over: Callable[[Region], bool]) -> list[Region]:
         """Those that it comes to before it has written so much beyond the newest, nearest first."""
         newest, label, near = self.newest, self._label, []

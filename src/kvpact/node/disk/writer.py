@@ -21,10 +21,11 @@ from heapq import nsmallest
 from math import inf
 from typing import NamedTuple
 
+from kvpact.keys.identity import ID_BYTES
 from kvpact.node.disk.bay import Bay, find
 from kvpact.node.disk.blocks import block_of_note, blocks_of, footprint_of, footprint_on_drive
 from kvpact.node.disk.budget import Allowance
-from kvpact.node.disk.carrying import Carried, Carrying
+from kvpact.node.disk.carrying import BATCH_NOTES, Carried, Carrying
 from kvpact.node.disk.compaction import Compaction
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
@@ -49,7 +50,7 @@ BATCH_BYTES, BATCH_BLOCKS = 32 << 20, 256  # in one call, unless one block is la
 BATCH_SHARE = 1 / 8  # of memory is lent to all the drives' writes, at most
 MOST_OFFERS = 1 << 12  # that wait for one drive, in each of its queues
 CARRIED_BATCHES = 3  # at most, for each of new blocks
-BATCH_NOTES = 4096
+SPARE_NOTES = 8  # would fit in the page to which a region's summary is rounded up
 LEAST_FREE_SHARE = 1 / 8  # of a drive. With less, a move's blocks go to the one that has the most
 MARKS_A_MERIT = 15  # so that any fits a byte
 CHECKS_A_ROUND = 16  # of the ring, for a segment that is used all the time
@@ -195,7 +196,10 @@ class Writer:
     def offer_retained(self, segment: Segment, is_handed: bool) -> None:
         """Only blocks that their drive can retain are worth exceeding the budget for."""
         bay, tenant = self._bay_for(segment.packed_ids, is_handed), segment.origin.tenant
-        if bay and bay.index.room_for(tenant, footprint_of(segment)) >= segment.count:
+        if (
+            bay
+            and bay.index.room_for(tenant, footprint_of(segment), is_promised=True) >= segment.count
+        ):
             self._line_up(_Offer(segment.packed_ids, segment.stamps, RETAINED_MERIT, is_handed))
 
     def hurry(self, packed_ids: bytes, stamps: Numbers) -> None:
@@ -246,6 +250,9 @@ class Writer:
         """A run stays on one drive, so that a drive's loss breaks few chains. But a move fills no
         drive further while another has more room."""
         bays, place = self._bays, int.from_bytes(packed_ids[:PLACE_BYTES], "little")
+        for bay in bays if len(bays) > 1 else ():  # a start would find two copies, of other terms
+            if bay.index.holds_any([packed_ids[:ID_BYTES]]) and bay.takes_blocks:
+                return bay
         number = place * 0x9E3779B1 >> 24  # a node's places have low bits in common
         if not bays[number % len(bays)].takes_blocks:
             bays, number = [bay for bay in bays if bay.takes_blocks], number // len(bays)
@@ -312,11 +319,14 @@ class Writer:
         return True
 
     def _lacked(self, segment: Segment, start: int, stop: int, merit: float) -> list[int]:
-        """Those of its blocks that the drives lack, or don't know as forks. It marks the others."""
+        """Those of its blocks that the drives lack, or don't know as forks, or were to retain and
+        do not. It marks the others."""
         fork = segment.count - 1 if segment.is_fork else -1
         mark = int(merit * MARKS_A_MERIT)
         spots = find(self._bays, segment.ids, segment.stamps, range(start, stop), mark)
-        held = {at for at, spot in spots if at != fork or spot.is_fork}
+        least_s = segment.retained_s if merit == RETAINED_MERIT else 0
+        kept = [(at, spot) for at, spot in spots if spot.entry.retained_s >= least_s]
+        held = {at for at, spot in kept if at != fork or spot.is_fork}
         return [at for at in range(start, stop) if at not in held]
 
     def _mark_absent(self, blocks: list[bytes], stamps: "Numbers | None", merit: float) -> int:
@@ -343,6 +353,7 @@ class Writer:
         """With a drive that is free. False if there is nothing to do."""
         notes, precedence = line.bay.index.notes, line.precedence
         precedence.end(now)
+        self._note_departures(line)
         if notes:
             line.commit_s = min(line.commit_s, now if len(notes) >= BATCH_NOTES else now + COMMIT_S)
         if is_ending and line.commit_s < inf and not line.has_offers:
@@ -356,6 +367,17 @@ class Writer:
                 self._write(line, line.queues, now)
         precedence.begin(now, is_background, do_replicas_wait)
         return True
+
+    def _note_departures(self, line: _Line) -> None:
+        """A move evicts nothing, not for these notes either. So on a full drive they wait until
+        the replicas' blocks take the ring further."""
+        index, ring = line.bay.index, line.bay.ring
+        if (count := min(len(index.departures), BATCH_NOTES - len(index.notes))) > 0:
+            if not (any(line.queues) or line.compaction.is_on):
+                fitting = ring.rest_bytes // ring.note_bytes - len(index.notes) - SPARE_NOTES
+                is_way_free = not ring.within(count * ring.note_bytes, lambda _: False)
+                count = count if is_way_free else min(count, fitting)
+            index.note_departures(count)
 
     def _work_in_background(self, line: _Line, now: float) -> bool:
         """False if there is none."""
@@ -382,7 +404,7 @@ class Writer:
         if carried:
             size_bytes = sum([entry.footprint for entries in carried.values() for entry in entries])
             line.spending.take(size_bytes, RETAINED_MERIT)
-            self._send(line, carried, _Batch(), now)
+            self._send(line, carried, _Batch(), now, may_commit=not line.carrying.is_in_place)
         return bool(carried)
 
     def _write(self, line: _Line, queues: list[deque[_Offer]], now: float) -> None:
@@ -405,13 +427,17 @@ class Writer:
         elif batch.parts:  # the drives have them already
             self._written(line, batch, None)
 
-    def _send(self, line: _Line, old: Carried, batch: _Batch, now: float) -> None:
+    def _send(
+        self, line: _Line, old: Carried, batch: _Batch, now: float, may_commit: bool = True
+    ) -> None:
         """With the notes and a commit, if those are due."""
-        if commits := now >= line.commit_s:
+        if commits := may_commit and now >= line.commit_s:
             batch.notes = line.bay.index.take_notes(BATCH_NOTES, batch.writes)
             batch.blocks += map(block_of_note, batch.notes)
         line.commit_s = inf if commits else min(line.commit_s, now + COMMIT_S)
         written = partial(self._written, line, batch)
+        assert line.bay.drive
+        line.bay.drive.unheard.clear()
         line.bay.write(old, batch.blocks, line.spending.wear, commits, written)
 
     def _take(self, line: _Line, offer: _Offer, batch: _Batch) -> _Offer | None:
@@ -432,7 +458,10 @@ class Writer:
                 return None
             if blocks and segment.retained_s > self._index.clock_s:
                 batch.retained += len(blocks)
-                if batch.retained > line.bay.index.room_for(segment.origin.tenant, max(footprints)):
+                room = line.bay.index.room_for(
+                    segment.origin.tenant, max(footprints), is_promised=True
+                )
+                if batch.retained > room:
                     blocks = [(b[0]._replace(retained_s=0), b[1], b[2]) for b in blocks]
             if blocks and not line.spending.take(sum(footprints), offer.merit):
                 self._decline(len(ids) - at)
