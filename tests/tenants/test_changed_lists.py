@@ -15,7 +15,7 @@ from kvpact.cli import main
 from kvpact.cli.revoking import ask_about
 from kvpact.keys.identity import tenant_id
 from kvpact.net.query import ask_nodes
-from kvpact.node.serve.lists import TAKING_BACK_S, Lists
+from kvpact.node.serve.lists import MAX_LISTS, TAKING_BACK_S, Lists
 from kvpact.protocol.messages import AskLog, LogPage
 from kvpact.protocol.notices import Notices
 from kvpact.protocol.revocations import split_entries, store_id
@@ -304,3 +304,13 @@ def test_a_list_that_only_the_last_release_has_used_may_have_any_node():
 def test_only_a_fixed_list_takes_gone(cluster, capsys, command):
     assert main([*command.split(), "--gone", "--store", f"etcd://{cluster.node().address}/a"]) == 2
     assert "drain --gone" in capsys.readouterr().err
+
+
+def test_a_node_that_has_left_is_remembered_however_often_the_list_changes():
+    """K1183."""
+    lists, grown = Lists(), [["a", *map(str, range(count))] for count in range(3 * MAX_LISTS)]
+    for clock_s, nodes in enumerate([["a", "left"], *grown], 1):
+        lists.note_use([store := store_id(",".join(nodes))], clock_s)
+        lists.learn(nodes, 0)
+    assert list(lists.left_out(store, nodes).values()) == [("left",)]
+    assert len(lists.used) == MAX_LISTS

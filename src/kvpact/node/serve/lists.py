@@ -16,7 +16,7 @@ from msgspec import DecodeError, Struct, json
 from kvpact.protocol.copies import Roster
 from kvpact.protocol.revocations import store_id
 
-MAX_LISTS = 16
+MAX_LISTS = 16  # but for those that alone name a node
 # A list replaces a later one, or one that it is a part of, only after so long. That one's replicas
 # may just be restarting, or have closed their idle links.
 TAKING_BACK_S = 600.0
@@ -68,8 +68,13 @@ class Lists:
         clock_s = max([clock_s, *(each.used_s + 1e-3 for each in lists.values())])
         for each in used:
             each.used_s, each.is_given_up = clock_s, False
-        while len(lists) > max(MAX_LISTS, len(stores)):
-            del lists[min(lists, key=lambda s: (not lists[s].is_given_up, lists[s].used_s))]
+        for store in sorted(lists, key=lambda s: (not lists[s].is_given_up, lists[s].used_s)):
+            if (
+                len(lists) > MAX_LISTS
+                and store not in stores
+                and not self._alone_names_a_node(store)
+            ):
+                del lists[store]
         if is_new or (len(lists) > 1 and self._in_use != set(stores)):
             self._save(json.encode(lists))
         self._in_use = set(stores)
@@ -145,6 +150,15 @@ class Lists:
             self._lists[store].is_given_up = True
         if stores:
             self._save(json.encode(self._lists))
+
+    def _alone_names_a_node(self, store: bytes) -> bool:
+        """That may have blocks. Bans would pass over it if the list were forgotten."""
+        awaited = {
+            s: each for s, each in self._lists.items() if each.used_s and not each.is_given_up
+        }
+        if not (own := awaited.pop(store, None)):
+            return False
+        return bool({*own.nodes}.difference([own.own], *(each.nodes for each in awaited.values())))
 
     def _list(self, store: bytes) -> _List:
         number = max([each.number + 1 for each in self._lists.values()], default=0)
