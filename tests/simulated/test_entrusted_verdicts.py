@@ -8,6 +8,7 @@ from simulated.test_verdict_delivery import about_to_write, at_first_verdict, se
 
 from kvpact import Kind
 from kvpact.keys.forms import inexact
+from kvpact.node.serve import entrusted
 from kvpact.timing import COURIER_S
 from simulation.membership import World
 from simulation.membership.stories import _write_with_an_ambush, form, heal
@@ -54,6 +55,20 @@ def test_in_a_store_with_a_map(away_s, moves):
         world.wait(5)
         heal(world)
         assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())
+
+
+def test_a_full_table_drops_no_verdict_that_is_owed(monkeypatch):
+    """K1345. It drops each as soon as it is not."""
+    monkeypatch.setattr(entrusted, "MAX_VERDICTS", 0)
+    with World(0) as world:
+        absent = without_its_verdict(world)
+        world.wait(30)
+        world.start(absent, "elsewhere")
+        world.wait(5)
+        heal(world)
+        assert not any(node.index.awaits_verdicts or node.index._by_tag for node in world.living())
+        tables = [own for node in world.living() for own in node.node.entrusted._stores.values()]
+        assert tables and not any(own.verdicts for own in tables)
 
 
 def test_an_exact_key_without_any_verdict_outlasts_a_drain():

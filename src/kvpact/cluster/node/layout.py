@@ -20,6 +20,7 @@ class Mapped:
     def __init__(self, current: StoreMap, name: str, address: str, owned: frozenset[int]) -> None:
         self.own = next((m.address for m in current.members if m.name == name), address)
         self.nodes, self.version = frozenset(current.nodes), current.version
+        self.absent = frozenset(each.address for each in current.absent if each.has_directory)
         self._map, self._name, self._owned = current, name, owned
         self.key_count = max(len(current.owners), RING_KEYS)
         self.share, self.is_leaving = (

@@ -17,6 +17,10 @@ class Layout(Protocol):
     def nodes(self) -> Collection[str]: ...
 
     @property
+    def absent(self) -> Collection[str]:
+        """The last addresses of those that are not among the nodes, but may return with blocks."""
+
+    @property
     def version(self) -> int:
         """Of the map, or 0."""
 
@@ -66,7 +70,7 @@ class Layout(Protocol):
 class Listed:
     """A fixed list has no eviction. So a node stands in for one that it finds long silent."""
 
-    version, is_leaving = 0, False
+    version, is_leaving, absent = 0, False, ()
 
     def __init__(self, store_id: bytes, nodes: Sequence[str], own: int, rack: str) -> None:
         self.nodes, self.own = nodes, nodes[own]

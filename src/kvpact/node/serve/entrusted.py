@@ -5,6 +5,8 @@ node saves such a verdict, and passes it on with no time limit. A verdict names 
 so it harms no node that it is not meant for. In a store with a map it therefore goes to every node
 that comes, since that may be the absent one at a new address. A node that is drained leaves its
 verdicts with another.
+
+A verdict is never dropped while a node, present or absent, has yet to confirm it.
 """
 
 from collections.abc import Callable
@@ -21,7 +23,8 @@ from kvpact.protocol.messages import Answer, Settle
 from kvpact.protocol.relays import Entrust
 from kvpact.timing import HEARTBEAT_S
 
-MAX_VERDICTS = 1024  # of one store
+MAX_VERDICTS = 1024  # of one store, but for those that are owed
+MOST_OWED = 1 << 16  # further ones are refused, and stay with their executors
 MOST_HEIRS = 32  # that a node which is drained tries
 
 
@@ -56,17 +59,18 @@ class Entrusted:
         self._save, self._is_saving = save, is_saving
 
     def add(self, store: bytes, request: Entrust) -> bool:
-        """False if the node does not know the others of that store."""
+        """False if the node does not know the others of that store, or has no room."""
         if not (layout := self._node.copying.layouts.get(store)):
             return False
         verdicts = self._stores.setdefault(store, _Store(set(layout.nodes))).verdicts
         if request.tag not in verdicts:
+            if len(verdicts) >= MOST_OWED:
+                return False
             self._unsaved.add(request.tag)
         verdict = verdicts.setdefault(request.tag, _Verdict(request.codes, set()))
-        verdict.addresses |= set(request.addresses).intersection(layout.nodes)
-        if len(verdicts) > MAX_VERDICTS:
-            del verdicts[oldest := next(iter(verdicts))]
-            self._bequeathed.pop(oldest, None)
+        verdict.addresses |= {
+            a for a in request.addresses if a in layout.nodes or a in layout.absent
+        }
         self._is_saved = False
         return True
 
@@ -104,10 +108,15 @@ class Entrusted:
             nodes, owed = set(layout.nodes), set[str]()
             self._is_saved &= nodes == own.nodes
             come, own.nodes = nodes - own.nodes, nodes
-            for verdict in own.verdicts.values():
-                verdict.addresses = verdict.addresses & nodes | come
+            known = nodes.union(layout.absent)
+            for tag, verdict in list(own.verdicts.items()):
+                verdict.addresses = verdict.addresses & known | come
                 owed |= verdict.addresses
-            for address in sorted(owed):
+                if not verdict.addresses and len(own.verdicts) > MAX_VERDICTS:
+                    del own.verdicts[tag]
+                    self._bequeathed.pop(tag, None)
+                    self._is_saved = False
+            for address in sorted(owed & nodes):
                 if (store, address) not in self._telling:
                     self._telling.add((store, address))
                     copying.copier.chores.start(self._tell(store, own, address))
