@@ -747,7 +747,6 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1269](K1269-offload-confirms-a-stale-block.md) | Fixed | After a power cut, an offload confirms blocks whose bytes are gone |
 | [K1280](K1280-overridden-embeddings.md) | Fixed | SGLang answered a request with overridden embeddings from the plain tokens' pages |
 | [K1281](K1281-valkey-erases-a-name-with-its-line-end.md) | Fixed | On Valkey, `erase` of a name with its line's end succeeds and erases nothing |
-| [K1172](K1172-other-users-forge-slices-in-valkey.md) | Fixed for Valkey | Another user of the machine reads and forges slices in Valkey |
 | [K1173](K1173-gateway-answers-other-users.md) | Fixed | A default gateway tells another local user which prompts a tenant has sent |
 | [K1181](K1181-dead-writers-expired-bytes-stay.md) | Fixed | A dead writer's expired bytes are never wiped, and the node wipes without end |
 | [K1182](K1182-shortened-blocks-are-never-wiped.md) | Fixed | Blocks whose expiry 0.11 shortened are never wiped |
@@ -797,3 +796,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1266](K1266-exceptions-for-dates.md) | Argued to be necessary | Promises 7 and 9 have exceptions for dates that disagree |
 | [K1282](K1282-valkey-loses-a-lasting-spare.md) | Fixed | On Valkey, a write is lost when another write of its block expires |
 | [K1251](K1251-old-retention-refuses-a-smaller-capacity.md) | Fixed | Retentions that are over refuse a smaller capacity |
+| [K1171](K1171-bind-mount-hides-an-unmounted-drive.md) | Fixed | Behind a bind mount, an unmounted drive passes for a new one |
+| [K1172](K1172-other-users-forge-slices-in-valkey.md) | Fixed | Another user of the machine reads and forges slices in Valkey |
+| [K1205](K1205-another-etcd-at-a-members-address.md) | Fixed for nodes | Another etcd at one member's address mixes two stores |
+| [K1345](K1345-trustee-drops-owed-verdicts.md) | Fixed | A node keeps only the last 1,024 verdicts that were left with it |

@@ -16,7 +16,7 @@ from kvpact.net.links import OWN_SHORTAGE, Refusal
 _NETLINK_SOCK_DIAG = 4
 _SOCK_DIAG_BY_FAMILY = 20
 _NLM_F_REQUEST = 1
-_ESTABLISHED = 1
+_ESTABLISHED, _LISTENING = 1, 10
 _ANY = 0xFFFFFFFF
 _ALL_USERS = 2**32 - 1
 
@@ -29,7 +29,7 @@ _ADVICE = "with no secret, only one user's processes can link; set KVPACT_SECRET
 
 def refuse_other_users(sock: socket.socket) -> Refusal | None:
     try:
-        user = _user_at_far_end(sock)
+        user = _user_at(sock, sock.getsockname()[1], _ESTABLISHED)
     except OSError as error:
         if error.errno in (errno.EMFILE, errno.ENFILE):
             return Refusal(OWN_SHORTAGE + str(error.strerror).lower(), final=False)
@@ -43,6 +43,12 @@ def refuse_other_users(sock: socket.socket) -> Refusal | None:
     return None
 
 
+def has_own_listener(sock: socket.socket) -> bool:
+    """Whether this user listens where it has dialed. The far end itself has no user until it is
+    accepted, and a server that waits to be asked gives no sign of that. Raises OSError."""
+    return _user_at(sock, 0, _LISTENING) == os.geteuid() != stand_in_user()
+
+
 @cache
 def stand_in_user() -> int | None:
     """The id that the kernel gives for all users who have none in our user namespace."""
@@ -52,8 +58,8 @@ def stand_in_user() -> int | None:
     return int(Path("/proc/sys/kernel/overflowuid").read_text())
 
 
-def _user_at_far_end(sock: socket.socket) -> int | None:
-    ends = sock.getpeername(), sock.getsockname()
+def _user_at(sock: socket.socket, own_port: int, wanted_state: int) -> int | None:
+    ends = sock.getpeername(), (sock.getsockname()[0], own_port)
     question = _QUESTION.pack(
         sock.family,
         socket.IPPROTO_TCP,
@@ -71,4 +77,4 @@ def _user_at_far_end(sock: socket.socket) -> int | None:
         return None
     state, user = _ANSWER.unpack_from(answer, _HEADER.size)
     # A closed socket may pass for root's, and for one that is gone the kernel offers a listener.
-    return user if state == _ESTABLISHED else None
+    return user if state == wanted_state else None

@@ -11,8 +11,8 @@ import socket
 import ssl
 import threading
 import time
-from collections.abc import Iterator, Mapping
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager, suppress
 from math import inf
 from typing import Any, Protocol, TypeVar
 
@@ -21,7 +21,8 @@ from msgspec import DecodeError, Struct, json
 from kvpact.cluster.etcd.location import Location, login, tls_files
 from kvpact.cluster.timing import CALL_TIMEOUT_S, ELECTION_S, HURRIED_ROUND_S, SLOW_CALL_S
 from kvpact.net.address import split_address
-from kvpact.net.exposure import EXPOSED, is_exposed
+from kvpact.net.exposure import EXPOSED, VARIABLE, is_exposed, is_network_trusted
+from kvpact.net.same_user import has_own_listener
 from kvpact.net.tls import client_context
 from kvpact.threads import start_thread
 
@@ -32,6 +33,15 @@ LONGEST_LOGIN_S = 4 * ELECTION_S
 # How etcd's versions say that a call has no user, or a token that no longer counts.
 _NO_USER = "user name is empty"
 _NEEDS_LOGIN = (_NO_USER, "auth token", "auth store", "revision in header is old")
+
+_OTHER_USER = (
+    "it may be run by another user of this machine. Turn its authentication on and set "
+    f"KVPACT_ETCD_USER, use TLS, or set {VARIABLE}=1 if the machine's users may be trusted"
+)
+_STRANGER = (
+    "another etcd has this member's address. If it has replaced the store's own, list only its "
+    "addresses"
+)
 
 LOCKED_OUT = "it does not let this user in"
 _LOCK_OUTS = ("authentication failed", "permission denied")
@@ -52,6 +62,7 @@ class EtcdError(ConnectionError):
 
 class ReplyHeader(Struct, frozen=True):
     revision: int
+    cluster_id: int = 0
 
 
 class Pair(Struct):
@@ -124,6 +135,13 @@ class _Endpoint:
         """A frozen member still accepts connections, so any failure calls for the next address."""
         self._address_choice += 1
 
+    def members(self) -> list["_Endpoint"]:
+        """One for each address that its name was last found at."""
+        members = [copy.copy(self) for _ in self._found]
+        for member, address in zip(members, self._found, strict=False):
+            member._found, member._is_name, member._looked_up = [address], False, None
+        return members
+
     def connect(self) -> http.client.HTTPConnection:
         context = _tls_context()
         self._start_look_up()
@@ -131,9 +149,8 @@ class _Endpoint:
             # If the look-up takes longer, the name is taken to lead where it last did.
             self._looked_up.wait(HURRIED_ROUND_S if self._found else None)
         connection, sock = http.client.HTTPConnection(self._host, self._port), self._open_socket()
-        if not context and is_exposed(sock):
-            sock.close()
-            raise OSError(EXPOSED)
+        if not context:
+            _check_plain(sock)
         connection.sock = context.wrap_socket(sock, server_hostname=self._host) if context else sock
         return connection
 
@@ -162,7 +179,15 @@ class _Endpoint:
 
 
 class Client:
-    def __init__(self, location: Location) -> None:
+    def __init__(
+        self,
+        location: Location,
+        cluster_id: int = 0,
+        has_store: Callable[[Gateway], bool] = lambda _: True,
+    ) -> None:
+        """Without a `cluster_id`, it keeps to the first etcd that answers. `has_store` tells
+        whether the contents of another etcd may be the caller's own store."""
+        self.cluster_id, self._has_store = cluster_id, has_store
         self._endpoints = [_Endpoint(address) for address in location.endpoints]
         random.shuffle(self._endpoints)
         self._connection: http.client.HTTPConnection | None = None
@@ -183,14 +208,17 @@ class Client:
     def call(self, path: str, request: Request, reply: type[R]) -> R:
         began_s = time.monotonic()
         with self._member():
-            response = self._post_as_user(path, request)
-            answer = json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
+            self._check_cluster()
+            answer = self._ask(path, request, reply)
+        if isinstance(answer, Transacted):
+            self.cluster_id = self.cluster_id or answer.header.cluster_id
         self._leave_if_slow(began_s, time.monotonic())
         return answer
 
     def ask_process(self) -> tuple[str, str]:
         """The member's id, and when its process started. Only its metrics tell that."""
         with self._member():
+            self._check_cluster()
             (connection := self._connected(CALL_TIMEOUT_S)).request("GET", "/metrics")
             text = connection.getresponse().read(MAX_REPLY_BYTES).decode()
             member, started = _MEMBER.search(text), _STARTED.search(text)
@@ -209,6 +237,41 @@ class Client:
         if self._connection:
             self._connection.close()
         self._connection = None
+
+    def _ask(self, path: str, request: Request, reply: type[R]) -> R:
+        response = self._post_as_user(path, request)
+        return json.decode(response.read(MAX_REPLY_BYTES), type=reply, strict=False)
+
+    def _ask_cluster_id(self) -> int:
+        """A member tells that without a quorum."""
+        return self._ask("kv/txn", {}, Transacted).header.cluster_id
+
+    def _check_cluster(self) -> None:
+        """Before a new connection reads or writes anything, since a stranger may have the address.
+
+        A restored etcd has a new id too. So another is followed on two of these three signs: it
+        has most of the addresses, the known one answers at none, and it may hold the store.
+        """
+        if not self.cluster_id or (self._connection and self._connection.sock):
+            return
+        if (new := self._ask_cluster_id()) == self.cluster_id:
+            return
+        ids = []
+        for member in [each for endpoint in self._endpoints for each in endpoint.members()]:
+            asker = self.copy()
+            asker._endpoints = [member]
+            ids.append(0)
+            with suppress(EtcdError), asker._member():
+                ids[-1] = asker._ask_cluster_id()
+            asker.close()
+        signs = (2 * ids.count(new) > len(ids)) + (self.cluster_id not in ids)
+        if signs == 1:
+            reader = copy.copy(self)  # on this very connection
+            reader.cluster_id, reader._endpoints = new, self._endpoints[:1]
+            signs += self._has_store(reader)
+        if signs < 2:
+            raise OSError(_STRANGER)
+        self.cluster_id = new
 
     def _leave_if_slow(self, began_s: float, now: float) -> None:
         """Another member may be well. If all are slow, new connections must not add to that."""
@@ -302,6 +365,17 @@ def _open_socket(host: str, port: int) -> socket.socket:
     sock = socket.create_connection((host, port), CALL_TIMEOUT_S)
     sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     return sock
+
+
+def _check_plain(sock: socket.socket) -> None:
+    """Raises OSError, and closes it, if a stranger could be at its far end or on its path."""
+    with ExitStack() as on_failure:
+        on_failure.enter_context(sock)
+        if is_exposed(sock):
+            raise OSError(EXPOSED)
+        if not (is_network_trusted() or login() or has_own_listener(sock)):
+            raise OSError(_OTHER_USER)
+        on_failure.pop_all()
 
 
 def _tls_context() -> ssl.SSLContext | None:

@@ -13,12 +13,12 @@ from typing import NamedTuple, TypeVar
 
 from msgspec import DecodeError, json
 
-from kvpact.cluster.etcd.client import Client, EtcdError
+from kvpact.cluster.etcd.client import Client, EtcdError, Gateway
 from kvpact.cluster.etcd.location import Location
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.etcd.threads import start_beside
 from kvpact.cluster.map.registry import Record
-from kvpact.cluster.map.storemap import Volume, unpack_map
+from kvpact.cluster.map.storemap import Volume, names, unpack_map
 from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, step_aside
 from kvpact.cluster.node.sealing import Sealing
@@ -28,7 +28,7 @@ from kvpact.cluster.timing import HURRIED_ROUND_S, PATIENCE_S
 from kvpact.net.address import join_address, split_address
 from kvpact.net.links import Network
 from kvpact.node.serve.node import Node
-from kvpact.node.volume.notes import MEMBERS, STANDING, Notes
+from kvpact.node.volume.notes import ETCD, MEMBERS, STANDING, Notes
 from kvpact.notes import cache_path, write_note
 from kvpact.protocol.revocations import store_id
 
@@ -42,6 +42,11 @@ log = logging.getLogger(__name__)
 class _Saved(NamedTuple):
     endpoints: tuple[str, ...]  # of the etcd that the map is from
     packed_map: bytes
+
+
+class _KnownEtcd(NamedTuple):
+    endpoints: tuple[str, ...] = ()  # any change of them is the operator's word for another etcd
+    cluster_id: int = 0
 
 
 def dialable(address: str) -> str:
@@ -62,6 +67,12 @@ def _standing_in(note: bytes) -> Standing:
     with suppress(DecodeError, ValueError):
         return json.decode(note, type=Standing)
     return Standing()
+
+
+def _etcd_in(note: bytes) -> _KnownEtcd:
+    with suppress(DecodeError, ValueError):
+        return json.decode(note, type=_KnownEtcd)
+    return _KnownEtcd()
 
 
 def _members(maps: dict[str, _Saved]) -> Iterator[Volume]:
@@ -110,7 +121,9 @@ class Agent:
         store = store_id(location.scope)
         self.member = Member(network, store, record, node.logs, node.copying, *known)
         node.join(self.member)
-        self._client = Client(location)
+        self._known_etcd = _etcd_in(notes.read_note(ETCD)) if node_id else _KnownEtcd()
+        is_unchanged = self._known_etcd.endpoints == location.endpoints
+        self._client = Client(location, self._known_etcd.cluster_id * is_unchanged, self._has_store)
         etcd = Etcd(self._client, location.name)
         is_own_etcd = not set(last.endpoints).isdisjoint(location.endpoints)
         self._rounds = Rounds(etcd, self.member, self, SystemRandom(), standing, is_own_etcd)
@@ -182,6 +195,21 @@ class Agent:
                 return True
         return False
 
+    def _has_store(self, gateway: Gateway) -> bool:
+        """An etcd with no map may be a new one, in which the nodes are to put theirs back."""
+        own, found = self._maps.get(self._location.name), Etcd(gateway, self._location.name)
+        if not (own and own.packed_map and (packed_map := found.recent_map())):
+            return True
+        ours, theirs = unpack_map(own.packed_map), unpack_map(packed_map)
+        lasting = names([each for each in (*ours.members, *ours.absent) if each.has_directory])
+        return ours.id.origin == theirs.id.origin or not lasting.isdisjoint(names(theirs.members))
+
+    def _note_etcd(self) -> None:
+        known = _KnownEtcd(self._location.endpoints, self._client.cluster_id)
+        if self._notes and known != self._known_etcd:
+            self._known_etcd = known
+            self._notes.try_to_write(ETCD, json.encode(known))
+
     def _read_maps(self) -> dict[str, _Saved]:
         return _decoded(
             partial(self._notes.read_note, MEMBERS) if self._notes else self._cached.read_bytes
@@ -195,6 +223,7 @@ class Agent:
             trouble = obstacle or self._rounds.trouble
             state = "nothing" if obstacle else "by its last map" if trouble else "as usual"
             if not trouble:
+                self._note_etcd()
                 if state != said:
                     log.info("serving in %s as %s", self._location, self.member.name)
                 said, well_s = state, self.now()

@@ -23,8 +23,11 @@ NAMES = (
     "forks",
     "verdicts",
     "standing",
+    "known-drives",
+    "etcd",
 )
-MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, STANDING = NAMES
+MEMBERS, LISTS, CLOCK, MODELS, GUESS, DRIVES, BORN, FORKS, VERDICTS, STANDING = NAMES[:10]
+KNOWN_DRIVES, ETCD = NAMES[10:]
 
 
 class Place(Protocol):
