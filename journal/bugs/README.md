@@ -729,6 +729,11 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1201](K1201-withheld-write-hides-a-new-one.md) | Fixed | A withheld write hides the new one that was just stored |
 | [K1202](K1202-late-node-hides-new-blocks.md) | Fixed | A node that returns late hides blocks that were stored after the power cut |
 | [K1203](K1203-giving-up-does-not-end-withholding.md) | Fixed | `drain --gone` does not end the withholding, and `status` exits with 0 |
+| [K1297](K1297-backup-of-0.10-serves-erased-blocks.md) | Fixed | A node that is restored from a backup of 0.10 serves erased blocks |
+| [K1298](K1298-another-nodes-seal.md) | Fixed | A restored drive passes for a plain restart, by another node's seal |
+| [K1352](K1352-no-log-is-ever-whole.md) | Open | With a node that has always been away, no log is ever whole |
+| [K1353](K1353-earlier-seal-vouches.md) | Fixed | An earlier seal stays in memory, and vouches for a snapshot |
+| [K1355](K1355-first-start-counts-as-a-reboot.md) | Fixed | With one dead node, a roll from 0.12 with no replica connected hides all blocks |
 | [K1169](K1169-going-back-serves-expired-blocks.md) | Gone with 0.11 | Expired blocks hit again on a node that goes back to 0.11 |
 | [K1174](K1174-rendered-uuid.md) | Fixed | Behind vLLM's render server, a reused `uuid` gave the earlier image's answer on every server |
 | [K1175](K1175-uuid-with-several-api-processes.md) | Fixed | With two API processes, a `uuid` named the earlier image |
