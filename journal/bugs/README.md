@@ -805,3 +805,10 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1172](K1172-other-users-forge-slices-in-valkey.md) | Fixed | Another user of the machine reads and forges slices in Valkey |
 | [K1205](K1205-another-etcd-at-a-members-address.md) | Fixed for nodes | Another etcd at one member's address mixes two stores |
 | [K1345](K1345-trustee-drops-owed-verdicts.md) | Fixed | A node keeps only the last 1,024 verdicts that were left with it |
+| [K1204](K1204-first-node-back-chooses-blind.md) | Fixed | The first node back chooses its share blind |
+| [K1293](K1293-drain-during-a-restart-evicts.md) | Fixed | A drain during another node's restart evicts blocks that fit afterwards |
+| [K1294](K1294-lower-capacity-evicts-from-drives.md) | Fixed | Lowering `--capacity` node by node evicts from drives that have not changed |
+| [K1296](K1296-smaller-capacity-drops-retained-blocks.md) | Fixed | A smaller `--capacity` with an emptied drive drops the retained blocks first |
+| [K1299](K1299-rejoin-with-smaller-drives-evicts.md) | Fixed | A drained node that rejoins with smaller drives takes its old share |
+| [K1301](K1301-twin-gets-a-smaller-share.md) | Fixed | Replacing a large node by its twin makes the small nodes evict |
+| [K1303](K1303-stalled-drive-makes-a-drain-evict.md) | Fixed | A drive that stalls during a drain makes its node's other drive evict |
