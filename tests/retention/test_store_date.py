@@ -6,9 +6,9 @@ from random import Random
 import pytest
 
 from kvpact.backends.store_date import UNLINKED_VOTE_S, StoreDate
-from kvpact.backends.witnesses import FRESH_S, LONGEST_ROUND_S, Witnesses
+from kvpact.backends.witnesses import CALLING_S, FRESH_S, Witnesses
 from kvpact.protocol.clocks import Clocks
-from kvpact.timing import LATE_S, TICK_S
+from kvpact.timing import LATE_S, NODE_SILENCE_S, TICK_S
 
 HOUR_S, FIRST_S, TRIP_S = 3600, 1.8e9, 0.0002
 
@@ -28,6 +28,7 @@ class Store:
         self.members, self.errors_s = frozenset(members), errors_s
         self.now, self.stood_s, self.questions = 0.0, 0.0, 0
         self.linked, self.silent, self.down, self.hosts = set(), set(), set(), {}
+        self.count = None  # that the nodes pass on
         self.asked = []  # each node, with the uptime then
         self.dates = StoreDate(
             b"own", lambda: self.date_on("own"), self.uptime, lambda: self.members
@@ -69,7 +70,7 @@ class Store:
     def hear(self, node, asked_s, out_s=TRIP_S / 2, back_s=TRIP_S / 2):
         self.now += out_s
         machine = self.hosts.get(node, node.partition(":")[0])
-        clocks = Clocks(machine.encode(), self.date_on(machine), self.now)
+        clocks = Clocks(machine.encode(), self.date_on(machine), self.now, self.count)
         self.now += back_s
         self.linked.add(node)
         self.witnesses.hear(node, clocks, asked_s, lambda: self.ask(node))
@@ -86,6 +87,10 @@ class Store:
 
     def pass_time(self, seconds):
         self.now += seconds
+        for node, asked_s in self.asked:
+            if node in self.silent & self.linked and self.uptime() > asked_s + NODE_SILENCE_S:
+                self.down.add(node)
+                self.unlink(node)
         self.witnesses.tick()
 
     def confirm(self):
@@ -186,6 +191,26 @@ def test_a_host_that_has_named_two_machines_may_have_more():
     assert store.dates.quorum == 5
 
 
+@pytest.mark.parametrize(
+    ("nodes", "machines", "quorum"),
+    [
+        (nodes_on(*names(3)), ["own"] * 3, 1),
+        (nodes_on(*names(12)), [*"aaaabbbbcccc"], 2),
+        (nodes_on("proxy", each=3), ["own", "a", "b"], 2),
+    ],
+)
+def test_nodes_pass_on_how_many_machines_there_are(nodes, machines, quorum):
+    """K1362. A new executor cannot tell that from the addresses of the members that are away."""
+    earlier, new, other = (Store(each, linked=()) for each in (nodes, nodes, [*nodes, "x:1"]))
+    for store, heard in (earlier, nodes), (new, nodes[:1]), (other, nodes[:1]):
+        store.hosts = dict(zip(nodes, machines, strict=True))
+        store.count = earlier.dates.filter_for(nodes[0], earlier.dates.guess()).machines
+        store.dial_ahead(heard)
+        store.answer()
+        assert (store.dates.quorum == quorum) or store is other
+    assert other.dates.filter_for(nodes[0], other.dates.guess()).machines is None
+
+
 def test_a_node_that_has_left_has_no_say():
     store = Store(nodes_on("own", "a"), a=HOUR_S)
     store.members = frozenset(nodes_on("own"))
@@ -217,7 +242,7 @@ def test_while_most_dates_are_right_no_reading_is_behind(seed):
         earliest_s, latest_s = store.errors_of(reading.span)
         assert earliest_s <= 0 <= latest_s or not reading.span.is_sure
         assert reading.span.is_sure or store.silent
-        store.silent, store.asked = set(), []
+        store.silent, store.down, store.asked = set(), set(), []
 
 
 @pytest.mark.parametrize("wrong", ["own", "a"])
@@ -260,6 +285,15 @@ def test_a_silent_witness_delays_only_the_first_round():
     assert store.now - began_s < LATE_S + TICK_S
 
 
+def test_a_witness_whose_answer_is_behind_slices_is_awaited():
+    store, readings = Store(nodes_on("a")), []
+    store.witnesses.confirm(0, readings.append)
+    for _ in range(100):
+        store.pass_time(TICK_S)
+    store.answer()
+    assert readings[0].span.is_sure
+
+
 @pytest.mark.parametrize("how", ["silent", "down"])
 def test_with_too_few_witnesses_nothing_is_confirmed(how):
     store = Store(nodes := nodes_on("own", "a", "b"))
@@ -269,4 +303,4 @@ def test_with_too_few_witnesses_nothing_is_confirmed(how):
         store.unlink(*store.down)
     reading = store.confirm()
     assert reading.least_s == reading.most_s == inf and not reading.span.is_sure
-    assert store.now - began_s < (LONGEST_ROUND_S if how == "silent" else 0) + 2 * TICK_S
+    assert store.now - began_s < (CALLING_S if how == "silent" else 0) + 2 * TICK_S

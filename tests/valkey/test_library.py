@@ -243,3 +243,15 @@ def test_no_write_is_reached_only_through_one_that_expires_sooner(server, lives_
         found.append(lives_s[int(server.ask("HGET", at, "stamp"), 16) - 1])
         at = (spare := server.ask("HGET", at, "spare")) and key + spare
     assert found == [None, 300, 200, 100]
+
+
+@pytest.mark.parametrize(
+    ("ahead_s", "terms", "code"),
+    [(-60, ["expires"], codes.CLOCK), (-60, [], codes.STAGED), (60, ["expires"], codes.STAGED)],
+)
+def test_a_writer_whose_date_is_behind_stores_nothing_that_expires(server, ahead_s, terms, code):
+    """K1361."""
+    call(server, "open", "caller", 1)
+    date_ms = int((time.time() + ahead_s) * 1000)
+    answer = call(server, "on_link", "caller", 1, date_ms, "claim", KEY, f"{1:016x}", "g", *terms)
+    assert answer[0] == code

@@ -18,7 +18,9 @@ from kvpact.backends.store_date import Machine, Span, StoreDate, Vote
 from kvpact.protocol.clocks import INSTANT_S, MOST_ERROR_S, MOST_SPREAD_S, Clocks
 from kvpact.timing import LATE_S, OVERDUE_S, STILL_S, SWEEP_S
 
-LONGEST_ROUND_S = STILL_S - OVERDUE_S  # so a call ends for the date, and blames no node
+# After this a round waits only for nodes that have a link. A silent one has lost that by then, so
+# the call ends for the date, and blames no node. The others' answers are behind slices.
+CALLING_S = STILL_S - OVERDUE_S
 # For each witness: a round begins this long after the last at the soonest, unless that has ended.
 OVERLAP_S = 0.002
 FRESH_S = 300.0  # a raw uptime drifts by some 15 ms in that time
@@ -169,9 +171,11 @@ class Witnesses:
             return None
         reading, guess = self._read(each), self._dates.guess()
         fits = reading.least_s - INSTANT_S <= guess.latest_s <= reading.span[1] + MOST_SPREAD_S
-        if (fits and reading.span.is_sure) or now >= (end_s := each.began_s + LONGEST_ROUND_S):
+        if fits and reading.span.is_sure:
             return reading
-        if is_overdue or not each.awaited:
+        if now >= (end_s := each.began_s + CALLING_S):
+            each.awaited.intersection_update(self._askers)
+        elif is_overdue or not each.awaited:
             each.overdue_s = min(now + max(now - each.began_s, LATE_S), end_s)
             for node in sorted(each.awaited & self._askers.keys()):
                 self._links.written_to(node)  # so a silent one is found out

@@ -28,13 +28,20 @@ Time = Annotated[float, _BOUNDS]
 _Uptime = TypeVar("_Uptime", bound=float)
 
 
+class MachineCount(Struct, array_like=True, frozen=True, gc=False):
+    """From an executor that has heard all members, for those that find some away."""
+
+    members: Annotated[int, Meta(ge=0)]  # a checksum of their addresses
+    count: Annotated[int, Meta(ge=1)]  # of their machines
+
+
 class Clocks(Struct, array_like=True, frozen=True, gc=False):
     """A node's, at one moment."""
 
     machine: Annotated[bytes, Meta(max_length=64)]
     date_s: Annotated[Date, _BOUNDS]
     timer_s: Annotated[TimerTime, _BOUNDS]  # which only comes back to that node, in a `Filter`
-    is_host_shared: bool = False  # as some request has said since the node's start
+    machines: MachineCount | None = None  # the last that a request has given
 
 
 class Filter(Struct, array_like=True, gc=False):
@@ -47,8 +54,7 @@ class Filter(Struct, array_like=True, gc=False):
     timer_s: Annotated[TimerTime, _BOUNDS] | None = None
     # Of its encryption keys. It writes with the first.
     key_ids: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(max_length=MAX_RING_KEYS)] = ()
-    # The sender has reached several machines at the host in this node's address, as behind a proxy.
-    is_host_shared: bool = False
+    machines: MachineCount | None = None  # for the node to pass on
 
     @property
     def is_sure(self) -> bool:

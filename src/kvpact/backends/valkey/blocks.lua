@@ -12,7 +12,8 @@
 -- So a key says all that there is to know of its write, and that never changes. Valkey may evict it,
 -- move it, copy it or bring it back from a file of any age: only the log can make it wrong.
 
-local STORE_FULL, WRONG_KEY, OUTLASTS = '\7', '\26', '\28'
+local STORE_FULL, WRONG_KEY, OUTLASTS, CLOCK = '\7', '\26', '\28', '\29'
+local MOST_SPREAD_MS = 1000 -- as in protocol/clocks.py
 local FOREIGN = '\252' -- as in jobs.py
 local MOST_WRITES = 8 -- of one block, that a search goes through
 local MAX_REPEATS = 64 -- as in node/index/claims.py. Work on a block's writes is quadratic
@@ -156,6 +157,9 @@ end
 
 -- Answered once for each ticket, so that all ranks hear the same. If that answer is forgotten they
 -- may not, and then agree on `failed`. `arguments[4]` is the generation.
+--
+-- With `arguments[5]` the write is to expire. If the caller's date is behind the server's, one of its
+-- two ends would be wrong for good, and nothing says which.
 function steps.claim(block, ticket, arguments)
   if retired[arguments[4]] then return RETIRED end
   local fate = fates.get(ticket)
@@ -173,6 +177,7 @@ function steps.claim(block, ticket, arguments)
     fates.set(ticket, fate)
   end
   if type(fate) == 'string' then return HIT, fate end
+  if arguments[5] and callers_ms < now_ms - MOST_SPREAD_MS then return CLOCK end
   return fate == SETTLED and CANCELLED or STAGED
 end
 

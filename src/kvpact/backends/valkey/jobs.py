@@ -304,7 +304,8 @@ class ClaimJob(BatchJob):
         positions, keys = self._asked()
         assert self._task.offload
         writes = pack_writes(keys, tickets_at(self._task, positions))
-        stream.send([self._request(b"claim", *writes, self._task.offload.generation)])
+        expires = [b"expires"] * bool(_life_ms(self._task))
+        stream.send([self._request(b"claim", *writes, self._task.offload.generation, *expires)])
 
     def receive(self, stream: Stream) -> bool:
         self._read_answer(stream)

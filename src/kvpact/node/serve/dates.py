@@ -18,6 +18,7 @@ from kvpact.protocol.clocks import (
     Clocks,
     Date,
     Filter,
+    MachineCount,
     TimerTime,
 )
 from kvpact.protocol.messages import ClockNews
@@ -37,10 +38,10 @@ class Dates:
         self._published = index.published
         self._lead_s = self._date_lead_s()  # as the executors know it
         self._report_s = -inf
-        self._is_host_shared = False
+        self._machines: MachineCount | None = None
 
     def clocks(self) -> Clocks:
-        return Clocks(self._machine, *self._timer.with_date(), self._is_host_shared)
+        return Clocks(self._machine, *self._timer.with_date(), self._machines)
 
     def turn(self) -> None:
         self._timer.turn()
@@ -54,7 +55,7 @@ class Dates:
         timer_s = TimerTime(self._index.clock_s)
         if accepted is None:
             return Filter(Date(timer_s + self._date_lead_s()), 0.0, timer_s)
-        self._is_host_shared |= accepted.is_host_shared
+        self._machines = accepted.machines or self._machines
         if accepted.timer_s is None:
             accepted.timer_s = timer_s
         else:
