@@ -34,8 +34,8 @@ We found no cheaper way that keeps the promise. Any set of fewer than half may h
 - **A miss can be wrong too.** A guess that is ahead hides living blocks. So does one that is behind, on a node that has rebooted. A read goes again whenever the round shows that its date was off.
 - **With no witnesses, an answer lost all its hits,** also those that never expire. It now goes again with a date so late that it hides exactly the expiring ones.
 - **A held answer made its node look silent,** since an open lookup stands in for a ping. Such a lookup no longer does.
-- **Members that were never heard** count as one machine for each host, or a dead node would stop all expiring calls of a store on one machine. But several machines can be behind one host, as behind a proxy.
-  An executor that has seen that tells the node, which tells the next executor.
+- **Members that were never heard** count as one machine for each host, or a dead node would stop all expiring calls of a store on one machine. But several machines can be behind one host, and one machine can have many.
+  So an executor that has heard all members tells the nodes their count, and those tell the next executor ([K1362](bugs/K1362-dead-containers-count-as-machines.md)).
 - **Sets of addresses decided whom to ask,** so simulated runs did not replay. The order is now fixed.
 
 ## Costs

@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 from open_bugs import open_bug, promised
+from retention.test_store_date import Store, nodes_on
 from simulated.test_dates import HOUR_S, LONG_S, all_hits, reboot, store_for
 from simulated.test_unheard_nodes import store_of, wait
 
@@ -28,3 +29,12 @@ def test_one_of_two_dates_that_is_ahead_hides_no_retained_block():
         world.network.ahead_s[world.replicas[1].ranks[0].host] = HOUR_S
         wait(world, 1)
         promised(all_hits(world, stored) == [4])
+
+
+@open_bug("K1362")
+def test_a_container_that_was_never_heard_stops_no_expiring_call_of_a_lone_machine():
+    store = Store(nodes := nodes_on("a", "b", "c"), linked=())
+    store.hosts, store.down = dict.fromkeys(nodes, "own"), {nodes[2]}
+    store.dial_ahead(nodes[:2])
+    store.answer()
+    promised(store.confirm().span.is_sure)

@@ -1,5 +1,7 @@
 """Open bugs and limits with Valkey as the store. See docs/known-issues.md."""
 
+import subprocess
+
 import pytest
 from cluster import eventually
 from open_bugs import open_bug, promised
@@ -10,6 +12,7 @@ from kvpact import Reason
 from tests.known_bugs.test_under_load import bench
 from tests.valkey.conftest import binary, start, version  # noqa: F401
 from tests.valkey.steps import count_hits, restart
+from tests.valkey.test_expiry import move_ends
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import (
     PLAIN,
@@ -103,3 +106,30 @@ def test_a_restored_write_of_0_10_that_was_never_read_does_not_outlive_its_expir
         server.ask("PEXPIREAT", key, 1)  # its time has come
         server.ask("RESTORE", key, 600_000, dump)
     promised(not count_hits(replica, prompt.keys))
+
+
+AN_HOUR_BEHIND = """
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (!failed && clock == CLOCK_REALTIME) time->tv_sec -= 3600;
+    return failed;
+}
+"""
+
+
+@open_bug("K1360")
+def test_a_paused_machine_with_a_reader_and_one_of_three_servers_serves_nothing_late(
+    cluster, start, monkeypatch, tmp_path
+):
+    """The write was made an hour ago, and its server and the reader have stood still since."""
+    prompt = Prompt(replica_of(cluster, store=(store := start(3)).url), expire_s=600)
+    move_ends(store, -3600)
+    command = ["cc", "-shared", "-fPIC", "-o", library := tmp_path / "behind.so", "-xc", "-"]
+    subprocess.run(command, input=AN_HOUR_BEHIND, text=True, check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library), prepend=":")
+    promised(not count_hits(replica_of(cluster, store=store.url), prompt.keys))
