@@ -812,3 +812,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1299](K1299-rejoin-with-smaller-drives-evicts.md) | Fixed | A drained node that rejoins with smaller drives takes its old share |
 | [K1301](K1301-twin-gets-a-smaller-share.md) | Fixed | Replacing a large node by its twin makes the small nodes evict |
 | [K1303](K1303-stalled-drive-makes-a-drain-evict.md) | Fixed | A drive that stalls during a drain makes its node's other drive evict |
+| [K1360](K1360-valkey-beside-its-reader.md) | Open | On Valkey, a paused machine with a reader and a server serves expired blocks |
+| [K1361](K1361-valkey-writer-behind.md) | Fixed | On Valkey, a writer whose date is behind loses its blocks for good |
+| [K1362](K1362-dead-containers-count-as-machines.md) | Open | Dead nodes with addresses of their own each count as a machine |
+| [K1310](K1310-witness-behind-slices.md) | Fixed | On a slow link, expiring blocks miss since the witness's answer waits behind slices |
