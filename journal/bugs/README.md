@@ -731,6 +731,8 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1203](K1203-giving-up-does-not-end-withholding.md) | Fixed | `drain --gone` does not end the withholding, and `status` exits with 0 |
 | [K1297](K1297-backup-of-0.10-serves-erased-blocks.md) | Fixed | A node that is restored from a backup of 0.10 serves erased blocks |
 | [K1298](K1298-another-nodes-seal.md) | Fixed | A restored drive passes for a plain restart, by another node's seal |
+| [K1315](K1315-whole-log-is-read-too-soon.md) | Fixed | A whole log that was read while its node saved a ban is never read again |
+| [K1316](K1316-seal-of-another-member.md) | Fixed | etcd's seal could vouch for what another member had answered |
 | [K1352](K1352-no-log-is-ever-whole.md) | Open | With a node that has always been away, no log is ever whole |
 | [K1353](K1353-earlier-seal-vouches.md) | Fixed | An earlier seal stays in memory, and vouches for a snapshot |
 | [K1355](K1355-first-start-counts-as-a-reboot.md) | Fixed | With one dead node, a roll from 0.12 with no replica connected hides all blocks |

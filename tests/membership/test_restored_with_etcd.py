@@ -1,5 +1,7 @@
 """A node's machine is put back, with etcd or without, and no other node answers."""
 
+from unittest.mock import Mock
+
 import pytest
 from backups import back_up, from_afar, machine
 from cluster import eventually
@@ -123,3 +125,20 @@ def test_nodes_beyond_those_that_the_map_remembers_hold_up_a_ban(store, monkeypa
     store.run("status")
     assert f"--gone {'0' * 32}" in " ".join(capsys.readouterr().out.split())
     assert store.run("drain", "--gone", "0" * 32) == store.run("retire", "g1", "--force") == 0
+
+
+def test_a_seal_does_not_count_for_what_another_member_has_answered():
+    """K1316. A client leaves a slow member, and the next may be one that a restore has left out."""
+    etcd, old, restored = Mock(), ("1", "100"), ("2", "200")
+    etcd.get.return_value = found = {SEALED: (b"1", 5)}
+    assert EtcdSeal(etcd, lambda: old).write(7, lambda: EMPTY_SUM)
+    found |= {key: (value, 6) for key, value in etcd.commit.call_args.args[0].put.items()}
+    assert EtcdSeal(etcd, lambda: old).vouches_for(7, EMPTY_SUM)
+    etcd.get.reset_mock()
+
+    def moving_on_after(readings):
+        return lambda: old if etcd.get.call_count >= readings else restored
+
+    EtcdSeal(etcd, lambda: old).vouches_for(7, EMPTY_SUM)
+    last = 2 * etcd.get.call_count
+    assert not EtcdSeal(etcd, moving_on_after(last)).vouches_for(7, EMPTY_SUM)

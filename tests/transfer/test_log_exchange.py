@@ -250,3 +250,14 @@ def test_a_rank_vouches_as_soon_as_the_absent_node_is_given_up_on(monkeypatch):
     monkeypatch.setattr("transfer.moving_store.Backend.has_absent", False)
     rank.transfers.nodes.nodes_changed()
     assert vouched == [0]
+
+
+def test_a_log_is_read_again_once_its_node_has_saved_a_ban():
+    """K1315. Until then even a whole log does not say that it is."""
+    vouching = Vouching(lambda: "abc", bool)
+    exchange = LogExchange(None, float, lambda _: None, lambda _: {}, vouching, Random(0))
+    vouching.opened("a", Mock(Vouchee, whole_since_s=9.0), 1)
+    vouching.has_read("b", 2, 1e12)
+    assert vouching.wanted() == ["c"]
+    exchange.hear([retirement(b"g" * 16)], "b", bool)
+    assert vouching.wanted() == ["b", "c"]

@@ -41,9 +41,12 @@ class EtcdSeal:
 
     def vouches_for(self, origin: int, log_sum: bytes) -> bool:
         """A log that had this sum before the call."""
-        if not (found := self._read_if_equal(log_sum)) or SEALED not in found:
+        if SEALED not in (self._read_if_equal(log_sum) or ()):  # which costs etcd far less
             return False
-        process = self._ask_process()  # last, so that it has run through the reading too
+        # On both sides of the reading, since the client may leave a slow member at any call.
+        process, found = self._ask_process(), self._read_if_equal(log_sum)
+        if not found or SEALED not in found or process != self._ask_process():
+            return False
         return found.get(SEALS + process[0], (b"",))[0] == _seal(process, origin, found)
 
     def _read_if_equal(self, log_sum: bytes) -> Entries | None:

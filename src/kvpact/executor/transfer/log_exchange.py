@@ -25,6 +25,7 @@ from kvpact.executor.transfer.vouching import Vouching
 from kvpact.protocol.messages import LogPage, Offload
 from kvpact.protocol.notices import has_witness
 from kvpact.protocol.revocations import (
+    BANS,
     MAX_ENTRIES,
     PAGE_ENTRIES,
     Log,
@@ -158,6 +159,8 @@ class LogExchange:
     def hear(self, entries: Sequence[bytes], source: str, has_work: Callable[[str], bool]) -> None:
         """That node has announced them. `has_work` says whether a node has a batch of ours."""
         self._heard.remove(source, entries)
+        if any(entry[0] in BANS for entry in entries):
+            self._vouching.has_saved_bans(source)
         if has_witness(entries):  # a node may contradict it, and new links wait for that
             return self.learn(entries, source)
         if new := self._merge(entries):

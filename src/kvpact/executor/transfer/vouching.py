@@ -40,6 +40,11 @@ class Vouching:
         else:
             self._whole.discard(node)
 
+    def has_saved_bans(self, node: str) -> None:
+        """While it was saving them, it did not say that its log is whole."""
+        if node not in self._whole:
+            self._read.pop(node, None)
+
     def vouch(self, informed: Collection[str], guess: Callable[[float], None]) -> list[str]:
         """To those that have been brought all that was read. Returns the ones that it has told.
         `guess` is first given the date of each one's start, if no log was whole."""
