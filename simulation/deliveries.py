@@ -14,9 +14,11 @@ from kvpact.protocol import codes
 from kvpact.protocol.copies import Load, Parcel
 from kvpact.protocol.messages import PURPOSE, Answer, Claim, Hold, Put, Settle, Shed
 from kvpact.protocol.stamps import first_stamp
+from kvpact.protocol.vouching import Vouch
 
 PUT_TAG, SETTLE_TAG, ANSWER_TAG = (kind.__struct_config__.tag for kind in (Put, Settle, Answer))
 SHED_TAG, PARCEL_TAG, LOAD_TAG = (kind.__struct_config__.tag for kind in (Shed, Parcel, Load))
+VOUCH_TAG = Vouch.__struct_config__.tag
 KEEPING_TAGS = {kind.__struct_config__.tag for kind in (Put, Claim, Hold)}
 PLACE_BYTES = 4  # the rest of a block's id is the same at every place
 
@@ -74,6 +76,8 @@ class Deliveries:
         self._by_write = defaultdict(list)  # by operation and position
         self.forgetful_hosts = set()  # that have lost blocks to a fault
         self.put_back_s = defaultdict(list)  # by host
+        # By host: from a fault that has broken its seal, until a rank has vouched for its log.
+        self._doubts_s = defaultdict(list)
         self._parcels = {}  # from other nodes, by link and id: their blocks, and from when to when
         self._detours = []  # the host whose address led to a stand-in, that one, and the span
         self._names = defaultdict(dict)  # ids less their place, by plain key or hash
@@ -113,6 +117,9 @@ class Deliveries:
             parcel = msgpack.decode(frame.message, type=Parcel)
             blocks = sum(len(piece.ids) for piece in parcel.pieces) // ID_BYTES
             self._parcels[link, parcel.id] = [blocks, self._clock.now, self._clock.now]
+        elif frame.tag == VOUCH_TAG:
+            for span in self._doubts_s[link.process.host]:
+                span[1] = min(span[1], self._clock.now)
         elif frame.tag == LOAD_TAG:
             self._parcels[link, msgpack.decode(frame.message, type=Load).id][2] = self._clock.now
         elif frame.tag == SETTLE_TAG:
@@ -146,6 +153,14 @@ class Deliveries:
         for delivery in self.on_host(host):
             if to_s <= delivery.verdict_s <= now:
                 delivery.verdict_lost_s = min(delivery.verdict_lost_s, now)
+
+    def seal_breaks(self, host):
+        self._doubts_s[host].append([self._clock.now, inf])
+
+    def withheld_until_s(self, host, written_s, at_s):
+        """If the node had to withhold a write of that time then, or else -inf."""
+        spans = self._doubts_s[host]
+        return max((to_s for from_s, to_s in spans if written_s <= from_s <= at_s), default=-inf)
 
     def address_leads_away(self, host, stand_in, seconds):
         self._detours.append((host, stand_in, self._clock.now, self._clock.now + seconds))

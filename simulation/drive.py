@@ -6,6 +6,7 @@ from functools import partial
 from math import inf
 
 from kvpact.node.disk.budget import Allowance
+from kvpact.node.disk.drive import read_label
 from kvpact.node.disk.layout import SECTOR_BYTES
 from kvpact.node.disk.seam import Disks, Port
 from simulation.process import new_region
@@ -14,13 +15,35 @@ ROOMY_BYTES = 64 << 20
 CALL_S = 0.002  # the most that a call takes on a drive that is well
 
 
-def disks_of(drives, node_id, process):
-    """What that process of a node is given, if it has drives."""
-    if not drives:
-        return None
-    ports = [drive.port(process) for drive in drives]
-    records = [record for drive in drives for record in drive.surveyed_log()]
-    return Disks(node_id, drives[0].capacity_bytes, Allowance(), ports, records)
+class Survey:
+    """What a starting node finds on its drives, as in `Mounts`. It does not wait for a sick one."""
+
+    def __init__(self, drives):
+        self._drives, self.are_all_read = drives, True
+        self.records, self.versions, self.seals = [], set(), set()
+        for drive in drives:
+            try:
+                label, records = drive.survey()
+            except OSError:
+                self.are_all_read = False
+                continue
+            self.records += records
+            if label:
+                self.versions.add(label.version)
+                self.seals.add(drive.sealed)
+
+    def disks(self, node_id, process):
+        if not self._drives:
+            return None
+        ports = [drive.port(process) for drive in self._drives]
+        return Disks(node_id, self._drives[0].capacity_bytes, Allowance(), ports, self.records)
+
+    def seal(self, content):
+        for drive in self._drives:
+            drive.sealed = content
+
+    def show_clocks_to(self, meet):
+        """Simulated drives have no notes of their own."""
 
 
 class _Interrupted(BaseException):
@@ -32,6 +55,7 @@ class Drive:
 
     def __init__(self, clock, name, capacity_bytes=ROOMY_BYTES):
         self.name, self.capacity_bytes = name, capacity_bytes
+        self.sealed = None  # as in `DriveFile`
         self._clock = clock
         self._bytes, self._size = new_region(capacity_bytes).view, 0
         self._unsynced = {}  # by a sector's offset: each content that it has had since a sync
@@ -83,11 +107,10 @@ class Drive:
     def contents(self):
         return self._bytes
 
-    def surveyed_log(self):
-        """What a starting node reads before it serves. It does not wait for a sick drive."""
-        with suppress(OSError):
-            return self.read_log()[0] if self._clock.now >= self._hung_until_s else []
-        return []
+    def survey(self):
+        if self._clock.now < self._hung_until_s:
+            raise TimeoutError
+        return read_label(self), self.read_log()[0]
 
     # As a `Device`.
 

@@ -12,6 +12,7 @@ from simulation.terms import Terms, life_s
 VERDICT_PATIENCE_S = 10.0  # a fault this long may keep a verdict from its node
 FULL_SHARE = 15 / 16  # of a node. It frees the rest ahead of writes that are announced
 FLOOR_SHARE = 0.1  # of a node's capacity, that is written after a block before it may be evicted
+VOUCHING_S = 1.0  # for a rank to read every log of a large store
 AFTERMATH_S = 10.0  # of a fault: promise 6 allows this long for recovery
 
 
@@ -92,6 +93,25 @@ class Excuses:
             or (self._evicted(whole, until_s) and not self._is_retained(whole, reader))
             or (host in self._history.evicting_hosts and self._orphaned(whole, until_s))
             or self._deliveries.was_out_of_reach(host, reader.began_s, until_s)
+            or self.withheld(host, whole.since_s, reader)
+        )
+
+    def withheld(self, host, written_s, reader):
+        """After a reboot or a restore, a node serves no earlier write until a rank has vouched for
+        it. Only another fault may delay that, and in a large store the reading of many logs."""
+        began_s, until_s = reader.began_s, reader.first.ended_s
+        vouched_s = self._deliveries.withheld_until_s(host, written_s, until_s)
+        if vouched_s < began_s:
+            return False
+        if vouched_s < until_s + VOUCHING_S and not self._setup.reads_all_logs_first:
+            return True
+        replica = reader.replica
+        hosts = {each.name for each in (*replica.world.nodes, *replica.ranks)}
+        return any(
+            fault.hosts <= hosts
+            and fault.hosts != {host}
+            and self._is_felt(fault, began_s, until_s)
+            for fault in self._history.faults
         )
 
     def lost(self, whole, reader):

@@ -274,6 +274,7 @@ class Faults:
     def reboot(self, node, seconds):
         self.restart_now(node, seconds)
         node.reboot()
+        self._world.history.deliveries.seal_breaks(node.name)
         self._world.history.clocks.timer_lag_s += min(self._clock.now, NOTES_APART_S) + seconds
 
     # A drive's trouble touches no operation: it may only make an evicted block miss.
@@ -313,6 +314,7 @@ class Faults:
     def lose_log(self, rank, seconds):
         if (node := self._rng.choice(self._world.nodes)).process.alive:
             self.restart_now(node, seconds)
+            self._world.history.deliveries.seal_breaks(node.name)
             node.lose_log()
 
     def put_node_back(self, rank, seconds):
@@ -334,6 +336,7 @@ class Faults:
                 self.restart_now(node, RESTORE_S)
                 self._world.history.deliveries.node_put_back(node.name, made_s)
                 self._world.history.counts["nodes put back"] += 1
+                self._world.history.deliveries.seal_breaks(node.name)
                 node.restore(backup)
 
         return put_back

@@ -2,9 +2,10 @@
 node and through faults. Nothing is deleted, so those blocks are back once that node is emptied."""
 
 from kvpact import Kind
-from kvpact.keys.identity import generation_id, tenant_id
-from kvpact.protocol.revocations import erasure, retirement
+from kvpact.keys.identity import generation_id
+from kvpact.protocol.revocations import retirement
 from simulation.disks import SAFE_S
+from simulation.eras import next_erasure
 from simulation.faults import DURATIONS_S, Faults
 from simulation.places import moved_to
 from simulation.retention import _call
@@ -32,7 +33,7 @@ def foreign_bans(clock, ranks):
         retires = clock.draw("retires", (False, True))
         hidden = [call for (_, tenant), call in stored.items() if retires or tenant == BANNED]
         generation = generation_id(world.ranks[0].generation)
-        ban = retirement(generation) if retires else erasure(tenant_id(BANNED), 1)
+        ban = retirement(generation) if retires else next_erasure(clock, BANNED, [lent])
         operator = Operator(world, ban, nodes=[lent])
         world.wait(lambda: not operator.waiting, clock.now + 1, "revoked", "it is unconfirmed")
         clock.run(clock.now + SPREAD_S)

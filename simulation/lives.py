@@ -5,6 +5,7 @@ from dataclasses import dataclass
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.keys.forms import stamp_of
+from simulation.excuses import VOUCHING_S, Excuses
 from simulation.node import NodeHost
 from simulation.places import moved_to
 from simulation.retention import _call
@@ -20,6 +21,7 @@ class _Write:
     life_s: float
     may_go_s: float
     gone_s: float
+    stored_s: float
 
 
 class Lives:
@@ -44,8 +46,11 @@ class Lives:
             there = [w for w in self._writes.values() if (w.node, w.block) == (node, block)]
             if verdict is Verdict.STORED:
                 is_new = all(write.may_go_s < call.ended_s + early_s + doubt_s for write in there)
+                is_new = is_new or all(self._was_withheld(write, call) for write in there)
                 require(is_new, "saved means readable", f"{call} stores a block again", call)
-                self._writes[stamp_of(key)] = _Write(node, block, key, own_s, may_go_s, gone_s)
+                self._writes[stamp_of(key)] = _Write(
+                    node, block, key, own_s, may_go_s, gone_s, call.ended_s
+                )
             elif verdict is Verdict.HIT:
                 write = self._writes[stamp_of(key)]
                 is_true = call.began_s <= write.gone_s and write.may_go_s <= gone_s + early_s
@@ -75,4 +80,12 @@ class Lives:
             early_s = world.history.clocks.early_s(reload)
             if reload.ended_s + early_s + self._doubt_s(reload) < write.may_go_s:
                 world.history.counts["reads of living blocks"] += 1
-                world.checks.require(reload.ok, "saved means readable", f"{reload} misses", reload)
+                is_kept = reload.ok or self._was_withheld(write, reload)
+                world.checks.require(is_kept, "saved means readable", f"{reload} misses", reload)
+
+    def _was_withheld(self, write, call):
+        world = self._world
+        if world.setup.reads_all_logs_first:
+            return False
+        world.clock.run(world.clock.now + VOUCHING_S)
+        return Excuses(world.history, world.setup).withheld(write.node.name, write.stored_s, call)

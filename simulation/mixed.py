@@ -5,10 +5,11 @@ from math import inf
 
 from kvpact import Kind
 from kvpact.keys.identity import tenant_id
-from kvpact.protocol.revocations import erasure, quota
+from kvpact.protocol.revocations import quota
 from simulation.chains import Chains, Conversations
 from simulation.clocks import ERRORS_S
 from simulation.ending import conclude
+from simulation.eras import next_erasure
 from simulation.faults import DISK_KINDS, KINDS, STORE_KINDS
 from simulation.races import SLICE_SIZES, disturb, draw_setup
 from simulation.revocations import Operator
@@ -107,7 +108,7 @@ def _erase(world, times):
             clock.after(clock.rng.random(), _erase, world, times - 1)
 
     spans.append((clock.now, inf))
-    _command(world, erasure(tenant_id("acme"), len(spans)), confirmed)
+    _command(world, next_erasure(clock, "acme", world.nodes), confirmed)
 
 
 def _command(world, entry, then):

@@ -1,76 +1,45 @@
 """A host that runs the shipped store node."""
 
-from copy import deepcopy
 from functools import partial
 
-from kvpact.keys.identity import ID_BYTES
-from kvpact.node.index.index import Index
-from kvpact.node.serve.node import Node
-from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
-from kvpact.node.volume.notes import FORKS, VERDICTS
-from kvpact.node.volume.timer import Timer
-from kvpact.node.volume.volume import NoVolume
+from kvpact.cli.node_start import start_node
 from kvpact.timing import HEARTBEAT_S
-from simulation.drive import Drive, disks_of
+from simulation.drive import Drive
+from simulation.files import NodeFiles
 from simulation.network import Endpoint, Listener, address_of
-from simulation.process import Process, new_region
+from simulation.process import Process
 
 LEDGER_CELLS = 1 << 14
 NOTICED_S = 1.5  # by when a node has acted on the end of a retention
 
 
-class Notes(dict):
-    has_run_here = True
-
-    def read_note(self, name):
-        return self.get(name, b"")
-
-    try_to_write = write_soon = dict.__setitem__
-
-    def flush(self):
-        pass
-
-
 class NodeHost:
     def __init__(self, network, name, capacity_bytes, durable, drives=0, drive_bytes=0):
-        """A `durable` node keeps its blocks and its ledger in memory that outlives the process.
-        Any node keeps its log, as a listed one does in the cache folder."""
+        """A `durable` node has a data directory."""
         self.name = self.host = name
         self.address = address_of(name)
-        self._new_drives = lambda: [
-            Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)
-        ]
-        self.drives = self._new_drives()
+        self._new_files = lambda: NodeFiles(
+            network.clock.rng,
+            capacity_bytes,
+            LEDGER_CELLS * durable,
+            [Drive(network.clock, f"drive{n}", drive_bytes) for n in range(drives)],
+        )
+        self.files = self._new_files()
         self._network = network
-        self._capacity_bytes = capacity_bytes
-        self._region = new_region(capacity_bytes)
         self._frame_cost_s = 0.0
-        self._ledger = None
         self.rack = ""
-        self._notes, self._boots = Notes(), 1
-        self._volume = NoVolume(network.clock.rng.randbytes(ID_BYTES))
-        if durable:
-            sizes = LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
-            self._ledger = [new_region(size).view for size in sizes]
         self.start()
+
+    @property
+    def drives(self):
+        return self.files.drives
 
     def start(self):
         self.process = process = Process(self._network.clock, self.name)
         self._listener = Listener(self._network, self.name)
-        network, index = Endpoint(self._network, process), self._open_index()
-        if self._ledger is None:
-            self._volume.abstentions = []
-            if not self.drives:
-                self._volume.id = network.rng.randbytes(ID_BYTES)
-        kept = {"volume": self._volume, "disks": disks_of(self.drives, self._volume.id, process)}
-        if self._ledger or self.drives:
-            kept["timer"] = Timer(network, self._notes, str(self._boots))
-        self._endpoint = network
-        self._node = Node(network, self._listener, self._region, index, network.clock, **kept)
-        self._node.rack = self.rack
-        for name, own in {FORKS: self._node.fork_points, VERDICTS: self._node.entrusted}.items():
-            if self._ledger or self.drives:
-                own.keep(self._notes.read_note(name), partial(self._notes.try_to_write, name))
+        self._endpoint = network = Endpoint(self._network, process)
+        files = self.files.open(process, is_listed=True)
+        self._node = start_node(network, self._listener, files, self.rack)
         process.turn, process.frame_cost_s = partial(self._turn, network), self._frame_cost_s
         process.rouse()
 
@@ -95,41 +64,31 @@ class NodeHost:
         for drive in self.drives:
             drive.interrupt()
 
+    # These are for while the node is down.
+
     def reboot(self):
-        """While the node is down. Its uptime starts again, and its files stay."""
-        clock, self._boots = self._network.clock, self._boots + 1
+        """Its uptime starts again, and its files stay."""
+        clock = self._network.clock
         self._network.uptimes_s[self.name] = -clock.now + clock.rng.uniform(1, 30)
+        self.files.reboot()
 
     def lose_power(self):
-        """While the node is down. Its data directory is in memory, so only its drives are left."""
-        self._boots += 1
-        for drive in self.drives:
-            drive.lose_unsynced()
-        self._region, self._volume.abstentions = new_region(self._capacity_bytes), []
-        self._ledger = self._ledger and [new_region(len(view)).view for view in self._ledger]
-        if self.drives:
-            self.lose_log()
+        self.files.lose_power()
 
     def empty(self):
-        """While the node is down. It comes back as a new one, with new drives."""
-        self.lose_power()
-        self._volume = NoVolume(self._network.clock.rng.randbytes(ID_BYTES))
-        self._notes.clear()
-        self.drives = self._new_drives()
+        """It comes back as a new one, with new drives."""
+        self.files = self._new_files()
 
-    def back_up(self):
-        """All that outlives the process, but for the drives, as it is now."""
-        return [bytes(view) for view in self._files()], deepcopy(self._volume)
-
-    def restore(self, backup):
-        """While the node is down."""
-        contents, self._volume = backup
-        for view, content in zip(self._files(), contents, strict=True):
-            view[:] = content
+    def restore(self, backup, is_snapshot=False):
+        self.files.restore(backup, is_snapshot)
 
     def lose_log(self):
-        """While the node is down."""
-        self._volume.logs.clear()
+        self.files.lose_log()
+
+    # What can be seen of it.
+
+    def back_up(self):
+        return self.files.back_up()
 
     def stats(self):
         return self._node.stats()
@@ -143,6 +102,10 @@ class NodeHost:
         """The writes that await a verdict, in groups that have one offload's tag."""
         stagings = self._node.index._by_tag.values()
         return [writes for staging in stagings for writes in staging.distinct_writes()]
+
+    @property
+    def index(self):
+        return self._node.index
 
     def knows_quota(self, tenant):
         return tenant in self._node.index.published.revoked.quotas
@@ -161,15 +124,3 @@ class NodeHost:
                 (e.size, e.retained_s > lately_s or e.stamp in pinned, e.pair) for e in entries
             ],
         }
-
-    def _files(self):
-        return [self._region.view, *self._ledger] if self._ledger else []
-
-    def _open_index(self):
-        if self._ledger is None:
-            return Index(self._capacity_bytes)
-        cells, seal = self._ledger
-        ledger = Ledger(cells, seal.cast("Q"))
-        index = Index(self._capacity_bytes, ledger)
-        index.restore(ledger.load())
-        return index

@@ -11,6 +11,7 @@ from random import Random
 from unittest.mock import patch
 
 from kvpact import Kind
+from kvpact.executor.transfer.nodes import SMALL_STORE_NODES
 from kvpact.node.memory.arena import GRAIN_BYTES, footprint
 from kvpact.sizes import ENCRYPTION_BYTES
 from simulation.audit import Audit
@@ -33,6 +34,7 @@ PROBES_A_NODE = 3  # fresh keys fall where they will, so a node may take several
 HASTY = {
     "kvpact.executor.transfer.transfers.WINS_BEFORE_OFFERS": 0,
     "kvpact.executor.transfer.nodes.SMALL_STORE_NODES": 0,
+    "kvpact.executor.transfer.nodes.LOGS_AT_ONCE": 2,
     "kvpact.executor.transfer.nodes.IDLE_LINK_S": 0.5,
     "kvpact.keys.chains.PIECE_BLOCKS": 2,
     "kvpact.executor.matching.walk.PIECE_BLOCKS": 2,
@@ -104,6 +106,11 @@ class Setup:
     def has_three_votes(self):
         """On the store date, with no fault. A hasty executor may have called only one node."""
         return self.nodes > 1 and not self.hasty
+
+    @property
+    def reads_all_logs_first(self):
+        """Whether a new link waits for the logs of all other nodes."""
+        return self.nodes <= SMALL_STORE_NODES and not self.hasty
 
     def shard_of(self, rank):
         return rank // self.ranks_a_shard

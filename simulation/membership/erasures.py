@@ -3,13 +3,13 @@
 from kvpact.keys.forms import stamp_of
 from kvpact.keys.identity import tenant_id
 from kvpact.protocol.queries import AskWiped
-from kvpact.protocol.revocations import erasure
+from kvpact.protocol.revocations import MAX_ERA, erasure
 from kvpact.timing import EXPIRY_S, RECOVERY_S
 from simulation.checks import Violation
 from simulation.membership.replica import SLOTS
 from simulation.membership.traffic import Written
 
-ENTRY = erasure(tenant_id("acme"), 1)
+ENTRY = erasure(tenant_id("acme"), MAX_ERA - 1)  # after any era that a node begins at its start
 OLD, NEW, OTHER = b"erased", b"newest", b"others"  # with which the labels in slices begin
 
 

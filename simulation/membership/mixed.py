@@ -9,8 +9,9 @@ from kvpact import Reason, Verdict
 from kvpact.cluster.timing import RESTART_S
 from kvpact.keys.forms import hash_of, stamp_of
 from kvpact.keys.identity import tenant_id
-from kvpact.protocol.revocations import erasure, quota
+from kvpact.protocol.revocations import quota
 from simulation.checks import Violation
+from simulation.eras import next_erasure
 from simulation.membership import stories
 from simulation.membership.replica import SLOTS
 from simulation.membership.traffic import BLOCKS, Traffic, Written
@@ -228,7 +229,7 @@ def _erase(world):
     erasures = world.traffic.erasures
     erasures.append([world.clock.now, inf])
     world.clock.note("erase", len(erasures))
-    if world.revoke(erasure(tenant_id("acme"), len(erasures))):
+    if world.revoke(next_erasure(world.clock, "acme", world.nodes)):
         world.counts["erasures"] += 1
         for span in erasures:
             span[1] = min(span[1], world.clock.now)

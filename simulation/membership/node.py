@@ -1,9 +1,10 @@
 """One process of the shipped store node, as a member of the store."""
 
-from copy import deepcopy
+from copy import copy
 
 from greenlet import greenlet
 
+from kvpact.cli.node_start import start_node
 from kvpact.cluster.etcd.client import LOCKED_OUT, EtcdError
 from kvpact.cluster.etcd.store import Etcd
 from kvpact.cluster.map.registry import Record
@@ -12,17 +13,10 @@ from kvpact.cluster.node.member import Member
 from kvpact.cluster.node.rounds import Rounds, TwinError, step_aside
 from kvpact.cluster.node.weight import Standing
 from kvpact.cluster.timing import CALL_TIMEOUT_S
-from kvpact.keys.identity import ID_BYTES
-from kvpact.node.index.index import Index
-from kvpact.node.serve import node as shipped
-from kvpact.node.volume.ledger import CELL_BYTES, LEDGER_WORDS, Ledger
-from kvpact.node.volume.timer import Timer
-from kvpact.node.volume.volume import NoVolume
 from kvpact.protocol.revocations import store_id
-from simulation.drive import disks_of
+from simulation.files import NodeFiles
 from simulation.network import Endpoint, Listener, address_of
-from simulation.node import Notes
-from simulation.process import Process, new_region
+from simulation.process import Process
 
 NAME = "store"
 STORE_ID = store_id(f"etcd/{NAME}")
@@ -33,32 +27,26 @@ CLOCK_DRIFT = 0.02
 CUTS = ("held", "lost", "reset")  # what becomes of a call to etcd that is made during a cut
 
 
-class Directory:
+class Directory(NodeFiles):
     """All that outlives a process."""
 
     def __init__(self, rng, capacity_bytes, drives=()):
-        self.drives, self.notes, self.boots = drives, Notes(), 1
-        self.volume, self.packed_map = NoVolume(rng.randbytes(ID_BYTES)), b""
-        sizes = capacity_bytes, LEDGER_CELLS * (1 + CELL_BYTES), 8 * LEDGER_WORDS
-        self.files = [new_region(size) for size in sizes]
-        self.standing = Standing()
+        super().__init__(rng, capacity_bytes, LEDGER_CELLS, drives)
+        self.packed_map, self.standing = b"", Standing()
         self.stamps = set()  # of the writes that it had when its last process ended
 
     def lose_power(self):
         """All but its drives was in memory."""
-        self.boots += 1
-        self.volume, self.packed_map = NoVolume(self.volume.id), b""
-        self.files = [new_region(len(file.view)) for file in self.files]
-        for drive in self.drives:
-            drive.lose_unsynced()
+        super().lose_power()
+        self.lose_log()
+        self.packed_map = b""
 
     def copy(self, rng):
-        other = Directory(rng, len(self.files[0].view))
-        other.volume, other.packed_map = deepcopy(self.volume), self.packed_map
-        for target, source in zip(other.files, self.files, strict=True):
-            target.view[:] = source.view
-        other.stamps, other.notes, other.boots = set(self.stamps), Notes(self.notes), self.boots
-        other.standing = self.standing
+        """On the same machine, without the drives."""
+        other = copy(self)
+        other.drives, other.stamps = (), set(self.stamps)
+        other.renew_regions()
+        other.restore(self.back_up(), is_snapshot=rng.random() < 0.5)
         return other
 
 
@@ -87,11 +75,12 @@ class Node:
         self.process = Process(world.clock, host)
         self._listener = Listener(world.network, host)
         network = _BehindFirewall(world, self.process)
-        self.index, region, volume = self._open(directory, network.rng)
+        own = directory or NodeFiles(network.rng, capacity_bytes, ledger_cells=0)
+        files = own.open(self.process, is_listed=False)
+        self.index, volume, disks = files.index, files.volume, files.disks
         standing = directory.standing if directory else Standing()
         name = (standing.name or volume.id.hex()) if directory else self.address
         self.rack = world.rack_of(name)
-        disks = disks_of(directory.drives, volume.id, self.process) if directory else None
         record = Record(
             Volume(name, self.address, capacity_bytes, bool(directory)),
             network.rng.randbytes(12).hex(),
@@ -99,10 +88,7 @@ class Node:
             memory_bytes=capacity_bytes,
             drives_bytes=len(disks.ports) * disks.capacity_bytes if disks else 0,
         )
-        timer = directory and Timer(network, directory.notes, f"{host} {directory.boots}")
-        parts = self._listener, region, self.index, network.clock, (), volume, STORE_ID, disks
-        self.node = shipped.Node(network, *parts, timer=timer)
-        self.node.rack = self.rack
+        self.node = start_node(network, self._listener, files, self.rack, STORE_ID)
         copying = self.node.copying
         saved = directory.packed_map if directory else world.cached_maps.get(host, b"")
         logs = self.node.logs
@@ -244,16 +230,6 @@ class Node:
         if isinstance(replies[0], EtcdError):
             raise replies[0]
         return replies[0]
-
-    def _open(self, directory, rng):
-        if directory is None:
-            size = self.capacity_bytes
-            return Index(size), new_region(size), NoVolume(rng.randbytes(ID_BYTES))
-        region, cells, seal = directory.files
-        ledger = Ledger(cells.view, seal.view.cast("Q"))
-        index = Index(self.capacity_bytes, ledger)
-        index.restore(ledger.load())
-        return index, region, directory.volume
 
     def _turn(self):
         if self.member.has_left and not self.has_left:

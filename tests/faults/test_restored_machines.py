@@ -19,6 +19,7 @@ from writes import new_keys
 from kvpact import Reason, Verdict
 from kvpact.cli import main
 from kvpact.keys.identity import tenant_id
+from kvpact.node.quarantine.seal import Seal, SealInMemory
 from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.node.serve.resuming import resume
 from kvpact.node.volume.directory import LOG
@@ -273,12 +274,13 @@ def test_the_first_start_knows_as_much_as_the_last_release_did(sealed, is_served
     notes, node_id = Mock(read_note=lambda _: b'{"born_s":50.0}'), os.urandom(16)
 
     def start():
-        node, mounts = Mock(volume_id=node_id), Mock(seals=set(), are_all_read=True)
+        node, mounts = Mock(), Mock(seals=set(), are_all_read=True)
         node.timer.with_date = lambda: (9000.0, 100.0)
         node.index.published.revoked = log = Log()
         node.context.quarantine = quarantine = Quarantine(log)
-        resume(node, notes, Mock(sealed=sealed, is_new=False), mounts, had_files=True, level=0)
-        quarantine._seal.close()
+        logs, seal = Mock(sealed=sealed, is_new=False), SealInMemory(node_id)
+        resume(node, notes, logs, mounts, seal, had_files=True, level=0)
+        seal.close()
         return quarantine.serves(b"store", [1]), quarantine.is_whole(b"store")
 
     assert [start(), start()] == [(is_served, is_whole), (False, False)]
@@ -322,6 +324,6 @@ def test_a_node_whose_drive_has_not_answered_may_have_old_blocks():
     node, mounts = Mock(), Mock(seals=set(), versions=set(), are_all_read=False)
     node.timer.with_date = lambda: (9000.0, 100.0)
     node.context.quarantine = quarantine = Quarantine(Log())
-    resume(node, Notes([]), None, mounts, had_files=False, level=0)
+    resume(node, Notes([]), None, mounts, Seal(), had_files=False, level=0)
     assert quarantine.may_withhold(b"any store") and not quarantine.serves(b"any store", [1])
     assert quarantine.doubted_s == 9000

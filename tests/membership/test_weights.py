@@ -16,7 +16,6 @@ from simulation.drive import Drive
 from simulation.membership import World
 from simulation.membership.node import Directory, Node
 from simulation.membership.stories import form
-from simulation.process import new_region
 
 NEW, KIB, MIB = Standing(), 1 << 10, 1 << 20
 
@@ -224,7 +223,7 @@ def test_more_memory_earns_nothing_while_the_node_has_not_read_etcd():
         packed_map = first.directory.packed_map
         first.directory.lose_power()
         first.directory.packed_map = packed_map
-        first.directory.files[0] = new_region(size := 3 * first.capacity_bytes)
+        first.directory.resize(size := 3 * first.capacity_bytes)
         world.nodes.append(grown := Node(world, first.host, first.directory, size))
         world.callback(grown.end)
         grown.isolate(10)

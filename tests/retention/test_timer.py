@@ -17,7 +17,7 @@ from kvpact.node.volume.folder import Files
 from kvpact.node.volume.notes import CLOCK, LISTS
 from kvpact.node.volume.timer import NOTES_APART_S, Timer, name_of_uptime
 from kvpact.node.volume.volume import NO_ID
-from simulation.node import Notes
+from simulation.files import Notes
 
 FIRST_S = 1.8e9
 

@@ -4,6 +4,7 @@ from math import inf
 from unittest.mock import patch
 
 import pytest
+from open_bugs import open_bug, promised
 
 from kvpact import Kind, Reason
 from kvpact.health.exams import Exams
@@ -56,14 +57,23 @@ def test_a_replica_that_has_yet_to_meet_an_unfit_node_is_kept_from_it():
         assert world.match(idle, chain).ok
 
 
-@pytest.mark.parametrize(("descriptors", "reasons"), [(32, {None}), (0, {None, Reason.OVERLOADED})])
-def test_a_rank_that_is_short_of_descriptors_blames_no_node(descriptors, reasons):
+@pytest.mark.parametrize(
+    ("descriptors", "reasons", "after_s"),
+    [
+        (32, {None}, 0),
+        (0, {None, Reason.OVERLOADED}, 30),
+        pytest.param(0, {None, Reason.OVERLOADED}, 0, marks=open_bug("K1330")),
+    ],
+)
+def test_a_rank_that_is_short_of_descriptors_blames_no_node(descriptors, reasons, after_s):
+    """In a new store the rank begins by reading every node's log."""
     with running(clock := Clock(0), Setup(ranks=1, nodes=70, capacity_blocks=50)) as world:
         world.wait_healthy()
+        clock.run(clock.now + after_s)
         [replica], [rank], seen = world.replicas, world.ranks, set()
         world.network.descriptors[rank.executor.host] = descriptors
         for _ in range(60):
             seen.update(world.store_plain(replica, world.fresh_keys(1)).first.completion.reasons)
             clock.run(clock.now + 0.1)
-            assert set(rank.api.stats().nodes.values()) == {1}
+            promised(set(rank.api.stats().nodes.values()) == {1})
         assert seen == reasons

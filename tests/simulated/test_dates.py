@@ -21,7 +21,7 @@ def reboot(world, node, seconds, ahead_s=0, tier="memory"):
     if tier == "drive":
         node.lose_power()
     else:
-        node._boots += 1
+        node.files.reboot()
     world.network.ahead_s[node.host] = ahead_s
     wait(world, seconds + 1)
     for rank in world.ranks:
@@ -68,7 +68,8 @@ def test_a_second_reboot_with_a_date_that_is_less_far_behind_takes_no_time():
         (stored,), began_s = store_for(world, node := world.nodes[0], 120), world.clock.now
         for ahead_s in (-20, -8):
             Faults(world).restart_now(node, 30)
-            node._boots, world.network.ahead_s[node.host] = node._boots + 1, ahead_s
+            node.files.reboot()
+            world.network.ahead_s[node.host] = ahead_s
             wait(world, 30 + RECOVERY_S)
         for at_s, expected in (115, 4), (119, 0):
             wait(world, began_s + at_s - world.clock.now)
@@ -94,14 +95,14 @@ def test_a_copy_keeps_its_time_on_a_node_with_another_date(wrong, ahead_s):
     """K545. Two copies that a node missed are brought later, as in a move."""
     with store_of(3) as world:
         Faults(world).restart_now(node := world.nodes[wrong], 0.1)
-        node._notes.clear()
+        node.files.notes.clear()
         world.network.ahead_s[node.host] = ahead_s
         wait(world, RECOVERY_S)
         stored = store_for(world, giver := world.nodes[0], 60, LONG_S, copies=2)
         for each in world.nodes[1:]:
             Faults(world).restart_now(each, 0.1)
-            each._ledger = None
-            each._notes.clear()
+            each.lose_power()
+            each.files.notes.clear()
         wait(world, 2 * RECOVERY_S)
         assert sum(each.stats().blocks for each in world.nodes[1:]) == 8
         Faults(world).restart_now(giver, 1000)
@@ -244,7 +245,7 @@ def test_an_earlier_expiry_of_0_11_holds_on_a_node_that_has_rebooted(form, life_
         (stored,), node = store_for(world, host, life_s), host._node
         writes = [write for some in node.index.published.scan() for s in some for write in s.writes]
         date_s = node.timer.with_date()[0]
-        old = OldExpiries(node.context, node.logs, host._volume, [], host._notes)
+        old = OldExpiries(node.context, node.logs, host.files.volume, [], host.files.notes)
         if form == "entry":
             entries = expiries([Outlasting(stamp) for _, stamp in writes], date_s + 10)
         elif form == "debt":

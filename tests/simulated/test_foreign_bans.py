@@ -4,12 +4,13 @@ import pytest
 from msgspec import msgpack
 
 from kvpact import Kind
-from kvpact.keys.identity import ID_BYTES, tenant_id
-from kvpact.node.volume.volume import NoVolume
+from kvpact.keys.identity import tenant_id
 from kvpact.protocol.messages import PURPOSE, Revoke
 from kvpact.protocol.revocations import MAX_ERA, erasure, store_id
 from simulation.clock import Clock
+from simulation.files import NodeFiles
 from simulation.network import Endpoint
+from simulation.node import LEDGER_CELLS
 from simulation.process import Process
 from simulation.world import Setup, running
 
@@ -73,9 +74,7 @@ class Story:
         self.lent.start()
 
     def empty_files(self):
-        contents, _ = self.lent.back_up()
-        volume = NoVolume(self.world.clock.rng.randbytes(ID_BYTES))
-        return [bytes(len(each)) for each in contents], volume
+        return NodeFiles(self.world.clock.rng, self.world.capacity_bytes, LEDGER_CELLS).back_up()
 
 
 def story_in(seed, drives=0):

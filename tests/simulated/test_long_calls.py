@@ -7,10 +7,9 @@ import pytest
 
 from kvpact import Kind, Reason, Verdict
 from kvpact.executor.operations.tasks import checksums
-from kvpact.keys.identity import tenant_id
-from kvpact.protocol.revocations import erasure
 from kvpact.timing import VERDICT_S
 from simulation.clock import Clock
+from simulation.eras import next_erasure
 from simulation.faults import Faults
 from simulation.retention import _call as call
 from simulation.revocations import Operator, retire
@@ -37,7 +36,7 @@ def wait(world, seconds):
 
 
 def erase(world, tenant):
-    operator = Operator(world, erasure(tenant_id(tenant), 1))
+    operator = Operator(world, next_erasure(world.clock, tenant, world.nodes))
     world.wait(lambda: not operator.waiting, world.clock.now + 2, "erased", "unconfirmed")
 
 

@@ -118,6 +118,8 @@ def test_a_replica_that_has_forgotten_all_votes_is_still_outvoted(ahead_s):
         stored = store_for(world, node := world.nodes[0], 40, LONG_S)
         Faults(world).reboot(node, 60)
         set_shared_date(world, ahead_s)
+        wait(world, 61)
+        world.keys_on(node, 1)  # a hasty rank vouches for a node only after its first call there
         wait(world, UNLINKED_VOTE_S + 10)
         assert all_hits(world, stored) == [0, 4]
 
