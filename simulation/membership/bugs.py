@@ -136,7 +136,8 @@ BUGS = {
     ),
     "new write gets the first era": (
         stories.erasure, "lost", index.Index, "begin",
-        "if offload.terms and log.erases(origin):", "if not (origin := origin._replace(era=0)):",
+        "if offload.terms and self._are_revoked(origin, [first_stamp(offload.tag)]):",
+        "if not (origin := origin._replace(era=0)):",
     ),
     "free memory is not wiped": (
         stories.erasure, "wiped", MemoryWipe, "_in_gaps",

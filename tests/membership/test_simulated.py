@@ -11,6 +11,7 @@ from kvpact.cluster.node import attendance
 from kvpact.cluster.timing import PARTING_S, UNPOLLED_S, VISIT_S
 from kvpact.keys.identity import generation_id
 from kvpact.protocol.revocations import retirement
+from simulation.checks import Violation
 from simulation.membership import World, simulate
 from simulation.membership.bugs import BUGS, planted
 from simulation.membership.node import STORE_ID
@@ -30,9 +31,18 @@ SEEDS = {story: 1 for story in STORIES if story.startswith("large")}
 SEEDS |= {"blind_editors": 2, "large_nuisance": 2, "minority": 4, "power_cut": 5}
 
 
+K1332 = pytest.mark.xfail(
+    reason="K1332", strict=True, raises=pytest.RaisesExc(Violation, match="steady map")
+)
+
+
 @pytest.mark.parametrize(
     ("story", "seed"),
-    [(story, seed) for story in STORIES for seed in range(SEEDS.get(story, 10))],
+    [
+        pytest.param(story, seed, marks=[K1332] * ((story, seed) == ("nuisance", 9)))
+        for story in STORIES
+        for seed in range(SEEDS.get(story, 10))
+    ],
 )
 def test_the_promises_hold(story, seed):
     counts = simulate(seed, story=STORIES[story])

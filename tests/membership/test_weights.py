@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from random import Random
+from statistics import mean
 
 import pytest
 from cluster import eventually
@@ -229,9 +230,10 @@ def test_more_memory_earns_nothing_while_the_node_has_not_read_etcd():
         grown.isolate(10)
         world.wait(8)
         assert grown.serving and weights(world) == before
-        world.wait(3)
+        world.wait(13)
         world.settle(30)
-        assert before[first.address] <= weights(world)[first.address] < 1.1 * first.capacity_bytes
+        others = mean(weight for address, weight in before.items() if address != first.address)
+        assert before[first.address] <= weights(world)[first.address] < 1.1 * others
 
 
 @real

@@ -197,7 +197,7 @@ def test_a_seconds_backup_undoes_only_a_retention_that_its_owner_may_have_missed
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(reason="K953", strict=True, raises=pytest.RaisesExc(Violation, match="quota"))
+@pytest.mark.xfail(reason="K953", strict=False, raises=pytest.RaisesExc(Violation, match="quota"))
 def test_a_node_is_within_its_part_of_a_quota_a_minute_after_the_only_fault():
-    """Its cause is not known, so it is not staged yet."""
+    """Its cause is not known, so it is not staged yet. Since 0.12 this seed draws another run."""
     simulate(901899)
