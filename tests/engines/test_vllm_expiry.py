@@ -221,6 +221,8 @@ def test_an_output_that_moves_to_a_later_batch_keeps_its_log_probabilities():
     for own, (ids, logprobs, ranks, _) in outputs_of(earlier) + outputs_of(later):
         columns = ids[:, 0], ids[:, 1], -logprobs[:, 1], ranks
         assert [each.tolist() for each in columns] == [own.new_token_ids] * 4
+    replace_outputs(earlier, [])
+    assert earlier.packed_logprobs is None  # or an output that joins it would read another's rows
 
 
 @pytest.mark.parametrize("end", ["pooling", "abort"])

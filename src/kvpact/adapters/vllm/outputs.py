@@ -31,6 +31,8 @@ def replace_outputs(batch: EngineCoreOutputs, outputs: list[Output]) -> None:
             np.concatenate([part.sampled_token_ranks for part in parts]),
             list(accumulate(rows, initial=0))[:-1],
         )
+    elif hasattr(batch, "packed_logprobs"):
+        batch.packed_logprobs = None
 
 
 def _stack(tables: list[Any]) -> Any:
