@@ -11,17 +11,19 @@ The times below are CPU time on one core of a shared machine, with vLLM 0.31.0 f
 | Hash the modules that are loaded | Servers with different harmless options load different ones. And a kernel may be imported at its first use |
 | Trust a file whose size and date fit its installer's record | A file that is copied into an image keeps its old date, and a fix of one character keeps its size |
 | Compare every library's code with its installer's record, and count only the files that differ | Chosen. A library that is as it was installed adds nothing. It took 1.4 s for 219 libraries |
-| Hash the engine's own code whole | Chosen too, since another build of one version has a record that fits. It took 1.2 s |
+| Hash the engine's own code whole | It took 1.2 s. Kept only for an engine that has no record, as in a source tree: see below |
 
 The first run of that check found three edited files, which our own installer patches in vLLM.
 
-A compiled file of over 16 MiB is compared by its size alone, outside the engine, since a GPU's libraries have gigabytes of them. Nor do the versions of the engine's own libraries count.
+A compiled file of over 16 MiB is compared by its size alone, since a GPU's libraries have gigabytes of them. Nor do the versions of the engine's own libraries count.
 
 Code that imports a computed name may import anything. So all that is importable then counts: every library's release, and every module on the path.
 My first form took 20 s, because it parsed Python's own `test` package, which is not among the standard library's names.
 
-**Cost.** About 2.6 s at each worker's start. Every engine's fingerprint has changed, so its cache starts empty once, and servers of 0.12 share nothing with these.
-I could have kept the old fingerprint for an install with no edits. But another build of one version looks just like that, and so would the blocks that an edited server of 0.12 has stored.
+I first hashed every engine whole, since another build of one version has a record that fits. That changed every fingerprint: nothing that 0.12's servers had stored would hit, and a prefill server and its decoders could not be upgraded one by one.
+So an install with no edits keeps 0.12's fingerprint, and another build stays open as [K1329](bugs/K1329-another-build-of-the-engine.md).
+
+**Cost.** About 1.4 s at each worker's start. A server with an edit, a computed import or an engine in a source tree starts with an empty cache once.
 
 ## Weights
 

@@ -6,6 +6,6 @@
 
 **Cause.** vLLM leaves that variable and `VLLM_MEDIA_CONNECTOR` out of those that it lists as shaping its work, and hashes a video by its file.
 
-**Fix.** Both are part of a multimodal model's identity.
+**Fix.** If they are set, both are part of a multimodal model's identity.
 
 **Test.** `test_the_decoder_of_videos_is_part_of_the_identity` in `tests/engines/test_vllm_media.py`.

@@ -277,11 +277,14 @@ def test_a_plugins_helpers_and_the_releases_that_it_requires_count(tmp_path, bri
 
 def digest_among(folder, files, installed=()):
     """`installed` has each library's files as its installer found them."""
+    made = {}
     for name, text in dict(installed).items():
         sha = urlsafe_b64encode(sha256(text.encode()).digest()).decode().rstrip("=")
         about = f"{(library := name.partition('/')[0])}-1.dist-info"
-        record = {f"{about}/RECORD": f"{name},sha256={sha},{len(text)}", name: text}
-        files = record | {f"{about}/METADATA": f"Name: {library}\nVersion: 1"} | files
+        line = f"{name},sha256={sha},{len(text)}\n"
+        made |= {name: text, f"{about}/RECORD": made.get(f"{about}/RECORD", "") + line}
+        made[f"{about}/METADATA"] = f"Name: {library}\nVersion: 1"
+    files = made | files
     for name, text in files.items():
         (folder / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / name).write_text(text)
@@ -300,15 +303,31 @@ def test_a_library_that_is_edited_in_place_counts_and_one_that_is_only_there_doe
     assert digest_among(tmp_path / "edited", acme() | hot_fix, installed) != first
 
 
-def test_another_build_of_the_engine_counts(tmp_path):
-    def digest_with(rope):
-        files = acme("from sglang.layers import Layer") | {"sglang/__init__.py": ""}
-        files |= {"sglang/layers.py": "import torch\nclass Layer(torch.nn.Module): ..."}
-        return digest_among(tmp_path / str(len(list(tmp_path.iterdir()))), files, rope)
+ENGINE = acme("from sglang.layers import Layer") | {
+    "sglang/layers.py": "import torch\nclass Layer(torch.nn.Module): ..."
+}
 
-    first = digest_with({"sglang/rope.py": "SCALE = 1"})
-    assert digest_with({"sglang/rope.py": "SCALE = 1"}) == first
-    assert digest_with({"sglang/rope.py": "SCALE = 8"}) != first
+
+def test_an_engine_that_runs_from_its_source_tree_counts_by_its_files(tmp_path):
+    first, same, edited = (
+        digest_among(
+            tmp_path / str(number), ENGINE | {"sglang/__init__.py": "", "sglang/a.py": text}
+        )
+        for number, text in enumerate(["SCALE = 1", "SCALE = 1", "SCALE = 8"])
+    )
+    assert first == same != edited
+
+
+@open_bug("K1329")
+def test_another_build_of_the_engines_version_counts(tmp_path):
+    first, same, other = (
+        digest_among(
+            tmp_path / str(number), ENGINE, {"sglang/__init__.py": "", "sglang/a.py": text}
+        )
+        for number, text in enumerate(["SCALE = 1", "SCALE = 1", "SCALE = 8"])
+    )
+    assert first == same
+    promised(other != first)
 
 
 def test_a_module_that_is_imported_by_a_computed_name_counts(tmp_path):

@@ -1,6 +1,7 @@
 """Real generation. A right reload gives exactly the log-probabilities of a local prefix-cache hit,
 and a right recomputation exactly those of a cold run."""
 
+import importlib.metadata
 import itertools
 import json
 import mmap
@@ -9,9 +10,11 @@ import re
 import shutil
 import socket
 import time
+from base64 import urlsafe_b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
+from hashlib import sha256
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -28,6 +31,7 @@ from engines.vllm_server import BLOCK, Server
 from huggingface_hub import hf_hub_download
 from safetensors.torch import load_file, save_file
 
+from kvpact.adapters.code import _edited_files
 from kvpact.cli import main
 from kvpact.protocol.version import PROTOCOL_VERSION
 
@@ -319,8 +323,22 @@ def test_ranks_that_share_a_key_value_head_store_it_once(tmp_path):
         assert (stats.slices_in, stats.slices_out) == (2 * 10, 4 * 10)
 
 
-def test_servers_of_this_release_and_the_previous_one_use_one_store_apart(cluster, tmp_path):
-    """The previous one's fingerprint does not tell which code has computed its blocks."""
+def unedited_vllm(tmp_path):
+    """A path on which vLLM's record fits its files, some of which scripts/install-engine edits."""
+    (folder := tmp_path / "site").mkdir()
+    site = Path(importlib.metadata.distribution("vllm").locate_file(""))
+    (folder / "vllm").symlink_to(site / "vllm")
+    (about,) = site.glob("vllm-*.dist-info")
+    record = Path(shutil.copytree(about, folder / about.name), "RECORD")
+    lines = {line.partition(",")[0]: line for line in record.read_text().splitlines()}
+    for place, file in _edited_files("vllm").items():
+        sha = urlsafe_b64encode(sha256(file.read_bytes()).digest()).decode().rstrip("=")
+        lines[str(place)] = f"{place},sha256={sha},{file.stat().st_size}"
+    record.write_text("\n".join(lines.values()))
+    return str(folder)
+
+
+def test_servers_of_this_release_and_the_previous_one_share_blocks(cluster, tmp_path):
     previous = Path(__file__).parents[2] / ".venv-0.12"
     if not (previous / "commit").exists():
         pytest.skip("run scripts/install-previous first")
@@ -329,12 +347,10 @@ def test_servers_of_this_release_and_the_previous_one_use_one_store_apart(cluste
     settings = {"store": cluster.node().address, "generation": "first", "pool_size": "64MiB"}
     serve = partial(Server, cluster, model, transfer_config(settings))
     old = serve(tmp_path / "old.log", "-tp", "2", env={"PYTHONPATH": str(tmp_path)})
-    new = serve(tmp_path / "new.log", "-tp", "2")
+    new = serve(tmp_path / "new.log", "-tp", "2", env={"PYTHONPATH": unedited_vllm(tmp_path)})
     old.wait_ready(), new.wait_ready()
-    for writer, other in [(old, new), (new, old)]:
-        cold, warm = offload(writer, prompt := new_prompt())
-        writer.post("/reset_prefix_cache")
-        assert (writer.complete(prompt), other.complete(prompt)) == (warm, cold)
+    assert_shared(SimpleNamespace(first=old, second=new))
+    assert_shared(SimpleNamespace(first=new, second=old))
     assert "all ranks' weights" in new.log and "all ranks' weights" in old.log
 
 

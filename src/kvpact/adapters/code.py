@@ -59,6 +59,7 @@ def digest_code(model: torch.nn.Module) -> bytes:
     """The source files of its layers' classes and hooks, and the releases that those are part of.
     Any other package with a layer or a plugin counts whole, since a layer may call any of it,
     and so does what it or a model's own code imports. So does any edit of an installed library.
+    An install with no edits keeps the digest of release 0.12, whose blocks must still hit.
 
     Call it as soon as the model is loaded. Each file is read once, since a later edit changes the
     file and not the running code.
@@ -77,7 +78,8 @@ def digest_code(model: torch.nn.Module) -> bytes:
     packages = {name.partition(".")[0] for name in names if not name.startswith(_REMOTE)}
     others = (packages & sys.modules.keys()) - _LEFT_OUT - _NOT_FOLLOWED
     digests.update(_digest_package(name) for name in others)
-    digests.update(_digest_engine(name) for name in packages & _ENGINES)
+    engines = packages & _ENGINES & sys.modules.keys()
+    digests.update(_digest_engine(name) for name in engines if not _has_record(name))
     digests.update(_digest_edits())
     digests.update(_digest_own_imports(name) for name in names if name.startswith(_REMOTE))
     return digest("code", *sorted(digests))
@@ -104,7 +106,7 @@ def _digest_package(name: str) -> bytes:
 
 @functools.cache
 def _digest_engine(name: str) -> bytes:
-    """Builds of many commits have one version. Its other files may be made while it runs."""
+    """For one that runs from its source tree. Its other files may be made while it runs."""
     files = _files_of(_unit_of(name, whole=True))
     return digest_files({place: file for place, file in files.items() if place.suffix in _CODE})
 
@@ -113,6 +115,7 @@ def _digest_engine(name: str) -> bytes:
 def _digest_edits() -> set[bytes]:
     """Of every library, since any may be loaded later. One that is as installed adds nothing."""
     names = {name for names in _distributions().values() for name in names if name}
+    names.discard("pip")  # no worker runs it, and Python's distributors patch it past its record
     return {digest_files(edited) for name in names if (edited := _edited_files(name))}
 
 
@@ -251,7 +254,6 @@ def _installed_files(name: str) -> dict[Path, str]:
     return {}
 
 
-@functools.cache
 def _edited_files(name: str) -> Files:
     """Those of a distribution's files of code that differ from its record."""
     edited = Files()
@@ -269,6 +271,14 @@ def _edited_files(name: str) -> Files:
     return edited
 
 
+@functools.cache
+def _has_record(package: str) -> bool:
+    """Whether the package that is loaded is the one whose files an installer has recorded."""
+    loaded = os.path.realpath(getattr(sys.modules[package], "__file__", None) or "")
+    files = (file for name in _distributions().get(package, ()) for file in _installed_files(name))
+    return any(os.path.realpath(file) == loaded for file in files if file.parent.name == package)
+
+
 def _is_in_a_release(unit: _Unit) -> bool:
     """By its file and not by its name, which other code may share or hide."""
     file = Path(unit.spec.origin or "")
@@ -283,8 +293,7 @@ def _note_releases(distribution: str, releases: dict[str, str]) -> None:
         return
     with suppress(metadata.PackageNotFoundError):
         # Builds of many commits have one version.
-        edits = digest_files(_edited_files(name))
-        build = digest(*sorted(_installed_files(name).values()), edits).hex()
+        build = digest(*sorted(_installed_files(name).values())).hex()
         releases[name] = f"{name} {metadata.version(name)} {build}"
         for requirement in metadata.requires(name) or ():
             if not re.search(r"\bextra\s*==", requirement):

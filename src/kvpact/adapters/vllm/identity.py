@@ -158,7 +158,7 @@ def _describe_files(model: ModelConfig) -> dict[str, str]:
     if model.is_multimodal_model or model.using_transformers_backend():
         described["transformers"] = importlib.metadata.version("transformers")
     if model.is_multimodal_model:  # vLLM hashes media before these decode them
-        described |= {name: getattr(envs, name) for name in _DECODERS}
+        described |= {name: os.environ[name] for name in _DECODERS if name in os.environ}
     return described
 
 
