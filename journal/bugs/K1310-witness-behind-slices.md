@@ -8,4 +8,4 @@ State: Fixed
 
 **Fix.** It waits for a witness for as long as that keeps its link. A silent one loses that within the same second.
 
-**Test.** [test_store_date.py](../../tests/retention/test_store_date.py). At 12 Mbit/s, reloads of 5.8 s now hit.
+**Test.** [test_store_date.py](../../tests/retention/test_store_date.py). It fails without the fix. The bug was never seen on real processes: a script with a slow link passes with and without the fix.
