@@ -2,6 +2,7 @@
 
 from collections import Counter
 from functools import partial
+from math import inf
 from unittest.mock import patch
 
 import pytest
@@ -33,13 +34,6 @@ BUGS = {
         "retained",
         CALM | {"fault_share": 1},
     ),
-    "a drive forgets the expiry": (
-        Entry,
-        "expires_s",
-        float("inf"),
-        "expired",
-        CALM | {"drives": 1},
-    ),
     "a pin stays": (Pins, "lapse", lambda *_: False, "bounded state", CALM),
 }
 
@@ -57,6 +51,14 @@ def test_a_planted_bug_is_caught(name):
     *change, promise, given = BUGS[name]
     run = partial(simulate, scenario=retention, **given)
     assert_caught(partial(patch.object, *change), promise, run, 300)
+
+
+def test_a_drive_that_forgets_both_ends_of_a_write_is_caught():
+    """Either one alone would hide the write."""
+    bug = partial(patch.multiple, Entry, expires_s=inf, date_s=inf)
+    assert_caught(
+        bug, "expired", partial(simulate, scenario=retention, **CALM | {"drives": 1}), 300
+    )
 
 
 @pytest.mark.parametrize(
