@@ -819,3 +819,4 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1362](K1362-dead-containers-count-as-machines.md) | Open | Dead nodes with addresses of their own each count as a machine |
 | [K1310](K1310-witness-behind-slices.md) | Fixed | On a slow link, expiring blocks miss since the witness's answer waits behind slices |
 | [K1329](K1329-another-build-of-the-engine.md) | Open | Two builds of an engine that have one version share blocks |
+| [K1363](K1363-valkey-server-ahead-fails-offloads.md) | Open | One Valkey server whose date is ahead fails all expiring offloads to it |

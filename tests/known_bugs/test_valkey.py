@@ -11,7 +11,7 @@ from retention.prompts import Prompt, replica_of
 from kvpact import Reason
 from tests.known_bugs.test_under_load import bench
 from tests.valkey.conftest import binary, start, version  # noqa: F401
-from tests.valkey.steps import count_hits, restart
+from tests.valkey.steps import count_hits, restart, wait_until_well
 from tests.valkey.test_expiry import move_ends
 from tests.valkey.test_retirements import retire_old
 from tests.valkey.test_upgrade import (
@@ -108,18 +108,32 @@ def test_a_restored_write_of_0_10_that_was_never_read_does_not_outlive_its_expir
     promised(not count_hits(replica, prompt.keys))
 
 
-AN_HOUR_BEHIND = """
+WRONG_DATE = """
 #define _GNU_SOURCE
 #include <sys/syscall.h>
+#include <sys/time.h>
 #include <time.h>
 #include <unistd.h>
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
     int failed = syscall(SYS_clock_gettime, clock, time);
-    if (!failed && clock == CLOCK_REALTIME) time->tv_sec -= 3600;
+    if (!failed && clock == CLOCK_REALTIME) time->tv_sec += AHEAD_S;
+    return failed;
+}
+
+int gettimeofday(struct timeval *restrict date, void *restrict zone) {
+    int failed = syscall(SYS_gettimeofday, date, zone);
+    date->tv_sec += AHEAD_S;
     return failed;
 }
 """
+
+
+def wrong_date(folder, ahead_s):
+    """A library to preload."""
+    build = f"cc -shared -fPIC -DAHEAD_S={ahead_s} -x c - -o".split()
+    subprocess.run([*build, library := folder / "date.so"], input=WRONG_DATE, text=True, check=True)
+    return str(library)
 
 
 @open_bug("K1360")
@@ -129,7 +143,16 @@ def test_a_paused_machine_with_a_reader_and_one_of_three_servers_serves_nothing_
     """The write was made an hour ago, and its server and the reader have stood still since."""
     prompt = Prompt(replica_of(cluster, store=(store := start(3)).url), expire_s=600)
     move_ends(store, -3600)
-    command = ["cc", "-shared", "-fPIC", "-o", library := tmp_path / "behind.so", "-xc", "-"]
-    subprocess.run(command, input=AN_HOUR_BEHIND, text=True, check=True)
-    monkeypatch.setenv("LD_PRELOAD", str(library), prepend=":")
+    monkeypatch.setenv("LD_PRELOAD", wrong_date(tmp_path, -3600), prepend=":")
     promised(not count_hits(replica_of(cluster, store=store.url), prompt.keys))
+
+
+@open_bug("K1363")
+def test_one_of_three_servers_whose_date_is_ahead_fails_no_offload(cluster, start, tmp_path):
+    store = start(3)
+    store[0].env["LD_PRELOAD"] = wrong_date(tmp_path, 5)
+    restart(store[0])
+    wait_until_well(store)
+    replica = cluster.replica(ranks=1, store=store.url)
+    done = replica.run("offload", KEYS, [0] * len(KEYS), expire_s=600)
+    promised(Reason.CLOCK not in done.reasons)
