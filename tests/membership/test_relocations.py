@@ -50,6 +50,22 @@ def test_it_is_found_also_after_a_second_move_and_by_a_new_replica(seed, is_larg
         assert addresses_of_ranks(world) == set(world.map.nodes)
 
 
+@pytest.mark.parametrize("seed", range(4))
+def test_ranks_know_the_new_address_throughout_etcds_return(seed):
+    """K1206."""
+    with World(seed) as world:
+        node = begin_outage(world, 6)[0]
+        node.kill()
+        moved = world.start(node, world.new_host())
+        world.wait(world.etcd.down_until_s - world.clock.now - 1)
+        ranks = [rank for replica in world.replicas for rank in replica.ranks]
+        world.cut(moved, 3)  # so that the others are in touch before it has registered
+        for _ in range(150):
+            assert all(moved.address in rank.api.stats().nodes for rank in ranks)
+            world.wait(0.1)
+        end_outage(world)
+
+
 def read_soon(world, replica):
     yield 5.0
     yield from world.traffic.read_all(replica)

@@ -4,19 +4,23 @@ Only etcd orders maps, so the new address travels beside the map, from node to n
 ranks. They ask it ahead of the old one, as they would an earlier owner. It takes no write of that
 share: its process may be a copy of a node that still runs.
 
-Such news holds for one map, and only until etcd answers again. So none outlasts the outage.
+Such news holds until a map has moved or dropped that member. A copy never gets into the map, so
+all of it also ends once etcd has been back for long enough to let the true ones in.
 """
 
 from collections.abc import Iterable
+from math import inf
 
 from kvpact.cluster.map.storemap import StoreMap
 from kvpact.protocol.messages import MAX_RELOCATIONS, Relocation
+from kvpact.timing import RECOVERY_S
 
 
 class Relocations:
     def __init__(self, current: StoreMap) -> None:
         self._map = current
         self._by_name: dict[str, Relocation] = {}
+        self._etcd_back_s = -inf
 
     @property
     def all(self) -> tuple[Relocation, ...]:
@@ -32,10 +36,20 @@ class Relocations:
                 self._by_name[each.name] = each
         return self._by_name != before
 
-    def clear(self) -> bool:
-        """True if there were any."""
-        before, self._by_name = self._by_name, {}
-        return bool(before)
+    def follow(self, current: StoreMap) -> "Relocations":
+        """Those that a later map has not settled."""
+        later = Relocations(current)
+        later._etcd_back_s = self._etcd_back_s
+        if self._by_name and current.id.origin == self._map.id.origin:
+            unmoved = _addresses(current).items() & _addresses(self._map).items()
+            names = {name for name, _ in unmoved}
+            later.merge(each for each in self.all if each.name in names)
+        return later
+
+    def note_etcd(self, is_in_touch: bool, now: float) -> None:
+        self._etcd_back_s = min(self._etcd_back_s, now) if is_in_touch else inf
+        if now >= self._etcd_back_s + RECOVERY_S:
+            self._by_name.clear()
 
     def nodes(self) -> tuple[str, ...]:
         """As `StoreMap.nodes`, with the new addresses."""
@@ -55,3 +69,7 @@ class Relocations:
 
     def _is_member(self, relocation: Relocation) -> bool:
         return any(member.name == relocation.name for member in self._map.members)
+
+
+def _addresses(current: StoreMap) -> dict[str, str]:
+    return {member.name: member.address for member in current.members}

@@ -20,10 +20,11 @@ from kvpact.cluster.map.differences import RecentMaps
 from kvpact.cluster.map.registry import Record, is_large, read_record
 from kvpact.cluster.map.relocations import Relocations
 from kvpact.cluster.map.silences import Finding
-from kvpact.cluster.map.storemap import MapId, StoreMap, decode_map, names
+from kvpact.cluster.map.storemap import MapId, StoreMap, Volume, decode_map, names
 from kvpact.cluster.node.followers import Followers
 from kvpact.cluster.node.handover import Giver, Ranges, answer_hand
 from kvpact.cluster.node.layout import Mapped
+from kvpact.cluster.node.lost import lost_nodes
 from kvpact.cluster.node.probes import Probes
 from kvpact.cluster.node.weight import Choice, earlier_in, most_bytes
 from kvpact.cluster.timing import (
@@ -69,6 +70,7 @@ class View(NamedTuple):
     is_polled: bool = False  # lately, by an editor with the same map and log
     is_caught_up: bool = True
     has_relocated: bool = False  # so ranks may have used it, whatever the map says
+    lost: tuple[Volume, ...] = ()  # as in `lost.py`
 
 
 class Member:
@@ -109,6 +111,7 @@ class Member:
         self._has_chosen = False  # a weight
         self._relocations: Relocations | None = None
         self._has_relocated = False  # it has told others of an address that the map lacks
+        self._lost: tuple[Volume, ...] = ()
         self._hear_map(packed_map)
         self._was_in = False
         self._errands.start(self._consult_peers())
@@ -222,7 +225,7 @@ class Member:
         is_polled = self._loop.now < max(self._agreed_s.values(), default=-inf) + UNPOLLED_S
         return View(
             *(record, current, self._packed_map, self._latest, log.sum, len(log.entries)),
-            *(is_polled, self._is_caught_up, self._has_relocated),
+            *(is_polled, self._is_caught_up, self._has_relocated, self._lost),
         )
 
     def hear_etcd(self, current: StoreMap | None, packed_map: bytes, entries: list[bytes]) -> None:
@@ -286,9 +289,8 @@ class Member:
     def _known_relocations(self) -> tuple[Relocation, ...]:
         if not (known := self._relocations):
             return ()
-        if self._is_in_touch:
-            known.clear()
-        elif self._ranges.displaced and self._is_caught_up:
+        known.note_etcd(self._is_in_touch, self._loop.now)
+        if not self._is_in_touch and self._ranges.displaced and self._is_caught_up:
             own = self._record
             known.merge([Relocation(own.volume.name, own.volume.address, own.started_s)])
             self._has_relocated = True
@@ -303,6 +305,7 @@ class Member:
         if not self._latest.follows(current.id):
             self._latest = current.id
         self._map_id, self._packed_map = current.id, packed_map
+        self._lost = lost_nodes(self._ranges.map, current, self._lost)
         # An editor may let it in before it has read etcd, and a weight that has risen stays.
         if not self._has_chosen and (earlier := earlier_in(current, self._record.volume).weight):
             self._become(capacity_bytes=min(earlier, most_bytes(self._record)))
@@ -311,7 +314,7 @@ class Member:
         layout = Mapped(current, own.name, own.address, self._ranges.owned)
         self._copying.follow(self._store_id, layout, not self._ranges.owned <= owned)
         self._recent.add(current)
-        self._relocations = Relocations(current)
+        self._relocations = (self._relocations or Relocations(current)).follow(current)
         self._addresses = frozenset(current.nodes)
         with suppress(OSError):  # `kvpact status` then shows that its upgrade is not finished
             self._logs.level.presume(current.first_level)

@@ -134,8 +134,9 @@ class Rounds:
             gap_s, self._retry_gap_s = self._retry_gap_s, min(2 * self._retry_gap_s, ROUND_S)
             took_s = host.now() - began_s
             gap_s = max(gap_s - took_s, HURRIED_ROUND_S)  # a timeout counts as the gap
-            if took_s >= CALL_TIMEOUT_S and not self._lease:
-                # A whole fleet may be starting, and swamping etcd.
+            if took_s >= CALL_TIMEOUT_S and not (self._lease or view.has_relocated):
+                # A whole fleet may be starting, and swamping etcd. But a node that has moved must
+                # register before the editors find its old address dead.
                 gap_s += self._rng.uniform(0, self._patience_s)
                 self._patience_s = min(2 * self._patience_s, 2 * VISIT_S)
         else:
@@ -150,7 +151,7 @@ class Rounds:
         if view.packed_map != self._seen:
             self._seen, self._is_saved = view.packed_map, False
             self._alert_until_s = self._host.now() + 2 * ROUND_S
-        if not (self._is_saved or self.companions):
+        if not (self._is_saved or self.companions or view.lost):
             self._is_saved = self._host.save_map(view.packed_map)
         return view
 
@@ -233,15 +234,17 @@ class Rounds:
             self.is_own_etcd, self._is_saved = True, not self._seen  # with its new addresses
 
     def _pass_on_nodes(self, snapshot: Snapshot, view: View) -> Change | None:
-        """Before the node gives up its map for that of a store that was founded anew."""
+        """Before the node gives up its map for that of a store that was founded anew, or after it
+        has taken one that has lost nodes."""
         current, own = snapshot.map, view.map
-        if (
-            not (current and own)
-            or current.id.origin == own.id.origin
-            or not self._knows_store(view)
-        ):
+        if not (current and own):
             return None
-        (draft := Draft(current)).remember(own)
+        if current.id.origin != own.id.origin and self._knows_store(view):
+            (draft := Draft(current)).remember(own)
+        elif view.lost and current.id == own.id:
+            (draft := Draft(current)).absent.update({each.name: each for each in view.lost})
+        else:
+            return None
         new = draft.finish(self._rng)
         return publish(snapshot, new) if new else None
 

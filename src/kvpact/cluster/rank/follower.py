@@ -158,7 +158,10 @@ class Follower:
             self._look_s = self._network.loop.now + UNCONFIRMED_S
         if self._relocations and news.map_id == self._id.pack():
             known = self._relocations
-            if known.clear() if is_confirmed else known.merge(news.relocations):
+            before = known.all
+            known.merge(news.relocations)
+            known.note_etcd(is_confirmed, self._network.loop.now)
+            if known.all != before:
                 self._reroute(known)
         if self._is_wanting:
             self._move_on(0)
@@ -224,7 +227,8 @@ class Follower:
         self.origin, self.version, _ = store_map.id
         self.owners, self.since = [nodes[index] for index in store_map.owners], store_map.since
         self.current, self.racks = store_map, store_map.racks_by_address()
-        self.has_absent, self._relocations = bool(store_map.absent), Relocations(store_map)
+        self.has_absent = bool(store_map.absent)
+        self._relocations = (self._relocations or Relocations(store_map)).follow(store_map)
         log.info("map %d has %d store nodes", store_map.version, len(nodes))
         self._reroute(self._relocations)
 
