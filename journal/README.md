@@ -127,6 +127,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [An expiry for writes that the offload cannot see](unseen-writes.md)
 - [Overwriting expired bytes](expired-bytes.md)
 - [One function says when a write ends](lifetimes.md)
+- [Tables that drop their oldest entry](owed-tables.md)
 
 ## Valkey
 

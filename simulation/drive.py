@@ -45,6 +45,9 @@ class Survey:
     def show_clocks_to(self, meet):
         """Simulated drives have no notes of their own."""
 
+    def show_drives_to(self, meet):
+        """None is ever left out."""
+
 
 class _Interrupted(BaseException):
     """Unwinds the call in which the process ends."""

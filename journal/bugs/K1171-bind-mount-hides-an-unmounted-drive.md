@@ -11,5 +11,5 @@ The file system's id was weighed and not used. It also changes with each tmpfs, 
 
 **Test.** [test_sites.py](../../tests/disk/test_sites.py). The run that found it now passes.
 
-**Limits.** The note is in the cache folder, by host name, and is first written by this release. A container that keeps neither makes the new drive as before; if another of its folders has its notes, `kvpact erase` then names the real one (K1302).
+**Limits.** The note is in the cache folder, by host name, and is first written by this release. A container that keeps neither makes the new drive as before; if another of its folders has its notes, `kvpact erase` then [names the real one](K1302-erase-passes-over-a-drive.md).
 A drive that is bound from deeper within itself than its mount point lies, as a nested subvolume can be, is not noticed. Whoever binds a deeper empty folder on purpose must remove the note, which the message names.

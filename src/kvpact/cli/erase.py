@@ -29,6 +29,8 @@ def add_parser(subparsers: Subparsers) -> None:
         "--force", action="store_true", help="even if the name has blank space at an end"
     )
     add_gone(parser)
+    about = "the files on the drives that nodes now run without have been destroyed"
+    parser.add_argument("--drives-gone", action="store_true", help=about)
     parser.set_defaults(run=run)
 
 
@@ -51,9 +53,8 @@ def run(arguments: argparse.Namespace) -> int:
             check_name(name, [], FORCE_HINT)
         unconfirmed = _erase_on_valkey(store, name, tenant, LogFile(arguments.store))
     else:
-        unconfirmed = _erase_on_nodes(
-            store, name, tenant, LogFile(arguments.store), arguments.force, arguments.gone
-        )
+        flags = arguments.force, arguments.gone, arguments.drives_gone
+        unconfirmed = _erase_on_nodes(store, name, tenant, LogFile(arguments.store), *flags)
     for error in unconfirmed:
         say(f"kvpact erase: not confirmed by {error}")
     if unconfirmed:
@@ -88,6 +89,7 @@ def _erase_on_nodes(
     own_log: "LogFile",
     force: bool,
     gives_up: bool,
+    gives_up_drives: bool,
 ) -> list[ConnectionError]:
     from kvpact.cli.lists import check_none_left_out
     from kvpact.cli.revoking import add_entry, ask_about, await_wipes
@@ -102,7 +104,7 @@ def _erase_on_nodes(
     outcome = add_entry(store, entry, gives_up).only_of(held)
     if outcome.confirmed:
         own_log.add([entry])  # this machine's ranks bring it to the other nodes
-    unwiped = await_wipes(outcome, entry, PATIENCE_S)
+    unwiped = await_wipes(outcome, entry, PATIENCE_S, gives_up_drives)
     done, nodes = (
         len(outcome.confirmed) - len(unwiped),
         len(outcome.confirmed + outcome.unconfirmed),

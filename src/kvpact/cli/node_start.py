@@ -15,7 +15,7 @@ from kvpact.node.quarantine.seal import Seal
 from kvpact.node.serve.erasures import Sync
 from kvpact.node.serve.node import Node
 from kvpact.node.serve.resuming import resume
-from kvpact.node.volume.notes import FORKS, LISTS, MODELS, VERDICTS, Notes
+from kvpact.node.volume.notes import FORKS, KNOWN_DRIVES, LISTS, MODELS, VERDICTS, Notes
 from kvpact.node.volume.saved_logs import SavedLogs
 from kvpact.node.volume.timer import Timer
 from kvpact.node.volume.volume import Volume
@@ -78,6 +78,9 @@ def start_node(
     had_files = bool(directory and not directory.is_new)
     resume(node, notes, files.saved_logs, files.mounts, files.seal, had_files, files.first_level)
     node.uses.keep(notes.read_note(MODELS), partial(notes.try_to_write, MODELS))
+    drives = node.erasures.drives
+    drives.keep(notes.read_note(KNOWN_DRIVES), partial(notes.try_to_write, KNOWN_DRIVES))
+    files.mounts.show_drives_to(drives.meet)
     node.fork_points.keep(notes.read_note(FORKS), partial(notes.write_soon, FORKS))
     node.entrusted.keep(
         notes.read_note(VERDICTS), partial(notes.write_soon, VERDICTS), notes.is_writing

@@ -72,19 +72,30 @@ def add_entry(store: FixedStore | EtcdStore, entry: bytes, gives_up: bool = Fals
     return Outcome(admin.store_id, confirmed, unconfirmed, left)
 
 
-def await_wipes(outcome: Outcome, entry: bytes, patience_s: float) -> list[ConnectionError]:
+def await_wipes(
+    outcome: Outcome, entry: bytes, patience_s: float, gives_up_drives: bool = False
+) -> list[ConnectionError]:
     """Returns why some of the nodes that confirmed the entry have not overwritten its writes. It
     gives up on one that has got no further for `patience_s`."""
+    question = AskWiped(1, entry, gives_up_drives=gives_up_drives)
     seen = dict.fromkeys(outcome.confirmed, (-1, 0.0))  # the most progress, and since when
     failures = []
     while nodes := list(seen):
-        answers = ask_nodes(nodes, AskWiped(1, entry), None, TIMEOUT_S, outcome.store_id)
+        answers = ask_nodes(nodes, question, None, TIMEOUT_S, outcome.store_id)
         for node, answer in zip(nodes, answers, strict=True):
             progress, since_s = seen.pop(node)
             if isinstance(answer, ConnectionError):
                 failures.append(answer)
             elif not isinstance(answer, Wiped):
                 failures.append(ConnectionError(f"{node}: it gave an answer of another kind"))
+            elif answer.left_out_drives:
+                failures.append(
+                    ConnectionError(
+                        f"{node}: it runs without its drive {', '.join(answer.left_out_drives)}. "
+                        "Give it that --disk again, or destroy the drive's files and run `kvpact "
+                        "erase` with --drives-gone"
+                    )
+                )
             elif not answer.is_done:
                 if answer.progress > progress:
                     progress, since_s = answer.progress, time.monotonic()

@@ -54,6 +54,7 @@ class AskWiped(Tagged, tag=75):
     entry: Annotated[bytes, Meta(min_length=ENTRY.size, max_length=ENTRY.size)]
     nodes: tuple[str, ...] = ()  # the caller's fixed list
     gives_up: bool = False  # on the other nodes of the lists that it has replaced
+    gives_up_drives: bool = False  # that the node has had, and lacks now
 
 
 class Wiped(Tagged, tag=76):
@@ -65,6 +66,7 @@ class Wiped(Tagged, tag=76):
     other_list: tuple[str, ...] = ()  # that one, if the node has been told it
     knows_no_list: bool = False  # no replica has called it since it was empty
     left_out: tuple[tuple[str, ...], ...] = ()  # as `Lists.left_out`
+    left_out_drives: tuple[str, ...] = ()  # as `KnownDrives.left_out`, once it is done
 
 
 class AskTenants(Tagged, tag=77):

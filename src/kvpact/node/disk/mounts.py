@@ -18,17 +18,19 @@ from threading import Lock
 from kvpact.keys.identity import ID_BYTES
 from kvpact.node.disk.bay import MOST_CALLS
 from kvpact.node.disk.drive import read_label
-from kvpact.node.disk.file import DriveFile
+from kvpact.node.disk.file import NOTE, DriveFile
 from kvpact.node.disk.layout import Label
 from kvpact.node.disk.seam import Port, Record
 from kvpact.node.disk.worker import Workers
 from kvpact.node.volume.clock_note import latest_first
+from kvpact.node.volume.known_drives import Drive
 from kvpact.node.volume.notes import CLOCK, GUESS
-from kvpact.node.volume.sites import Site
+from kvpact.node.volume.sites import Site, Spot
 from kvpact.node.volume.volume import NO_ID, earlier_guess
 from kvpact.timing import RECOVERY_S
 
 SURVEY_S = 2.0  # the node then starts without the drives that have not answered
+DRIVE_ID = "drive-id"  # a note that, unlike the others, differs on each drive
 NOTE_CALLS = 2  # one that writes a drive's notes, and one that waits for it
 # These are the operator's mistakes. Any other error is the drive's, and costs only its blocks.
 _MISTAKES = errno.EACCES, errno.EPERM, errno.EEXIST, errno.ENOTDIR, errno.ELOOP, errno.EISDIR
@@ -47,13 +49,16 @@ class _Mount:
         capacity_bytes: int,
         latest_notes: dict[str, bytes],
         show_clock: Callable[[bytes], None],
+        show_drive: Callable[[Drive], None],
     ) -> None:
         self.site, self.node_id = Site(path), b""
         self._capacity_bytes, self._latest_notes = capacity_bytes, latest_notes
         self.is_behind = True  # with the notes, and will catch up without being asked
         self.confirm_id: Callable[[], None] = lambda: None
         self.is_id_guessed = self._is_own = False
-        self._show_clock = show_clock
+        self._show_clock, self._show_drive = show_clock, show_drive
+        self._spot: Spot
+        self._drive: Drive | None = None
         self._lock = Lock()
         self._file: DriveFile | None = None
         self.notes: dict[str, bytes] = {}  # as the drive has them
@@ -79,6 +84,8 @@ class _Mount:
                 file.fill_holes()
                 self.notes = file.read_notes()
             self.site.remember(_id_in(label) or self.node_id)
+            self._drive = self._drive or self._identify(file)
+        self._show_drive(self._drive)
         if _id_in(label) == self.node_id:
             self.confirm_id()
         self._is_own = _id_in(label) in (b"", self.node_id)
@@ -102,9 +109,18 @@ class _Mount:
                         self._file.write_note(name, data)
                         self.notes[name] = data
 
+    def _identify(self, file: DriveFile) -> Drive:
+        with suppress(OSError):
+            if known := file.files.read(NOTE + DRIVE_ID):
+                return Drive(known.hex(), self._spot, is_new=False)
+        new = os.urandom(ID_BYTES)
+        with suppress(OSError):  # it then replaces itself at the next start
+            file.write_note(DRIVE_ID, new)
+        return Drive(new.hex(), self._spot, is_new=True)
+
     def _read_label(self) -> tuple[DriveFile, Label | None]:
         if not self._file:
-            self.site.check_mounted()
+            self._spot = self.site.check_mounted()
             self._file = DriveFile(self.site.path)
         label = read_label(self._file)
         if label and label.capacity_bytes != self._capacity_bytes:
@@ -126,11 +142,17 @@ class Mounts:
         """Raises ValueError for a folder that is not this node's to use, or of another size."""
         self._notes: dict[str, bytes] = {}
         self._meet_clock: list[Callable[[bytes], None]] = []
+        self._meet_drive: list[Callable[[Drive], None]] = []
 
         def show_clock(note: bytes) -> None:
             post(partial(self._show_clock, note))
 
-        self._mounts = [_Mount(path, capacity_bytes, self._notes, show_clock) for path in folders]
+        def show_drive(drive: Drive) -> None:
+            post(partial(self._show_drive, drive))
+
+        self._mounts = [
+            _Mount(path, capacity_bytes, self._notes, show_clock, show_drive) for path in folders
+        ]
         self.ports = [
             Port(str(path), mount.open, Workers(str(path), MOST_CALLS + NOTE_CALLS, post).run)
             for path, mount in zip(folders, self._mounts, strict=True)
@@ -168,6 +190,14 @@ class Mounts:
     def _show_clock(self, note: bytes) -> None:
         for meet in self._meet_clock:
             meet(note)
+
+    def show_drives_to(self, meet: Callable[[Drive], None]) -> None:
+        """It is called on the loop, for each drive that is about to open."""
+        self._meet_drive.append(meet)
+
+    def _show_drive(self, drive: Drive) -> None:
+        for meet in self._meet_drive:
+            meet(drive)
 
     def read_note(self, name: str) -> bytes:
         return self._notes.get(name, b"")

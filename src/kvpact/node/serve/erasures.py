@@ -15,6 +15,7 @@ from math import inf
 from kvpact.node.index.wipe import MemoryWipe
 from kvpact.node.memory.arena import GRAIN_BYTES
 from kvpact.node.serve.context import Context
+from kvpact.node.volume.known_drives import KnownDrives
 from kvpact.protocol.queries import AskWiped, Wiped
 from kvpact.timing import EXPIRED_WIPE_S, SWEEP_S, TICK_S
 
@@ -28,6 +29,7 @@ class Erasures:
     def __init__(self, node: Context) -> None:
         self.sync: Sync = lambda done: done(None)
         self.synced_bytes: Callable[[], int] = lambda: 0  # so far
+        self.drives = KnownDrives()
         self._node, self._erasing = node, node.index.published.revoked.erasing
         self._wiped = 0  # of those entries, in memory
         self.buffers: list[
@@ -79,7 +81,11 @@ class Erasures:
         progress = (self._wiped + bool(wipe)) * index.arena.capacity_bytes - left_bytes
         progress += self.synced_bytes()
         progress = (progress + (tier.wipe_progress if tier else 0)) // GRAIN_BYTES
-        return Wiped(request.id, number < len(self._erasing) - self.unwiped, progress, trouble)
+        if number >= len(self._erasing) - self.unwiped:
+            return Wiped(request.id, False, progress, trouble)
+        if request.gives_up_drives:
+            self.drives.give_up()
+        return Wiped(request.id, True, progress, trouble, left_out_drives=self.drives.left_out)
 
     def _wipe_memory(self) -> Iterator[float]:
         index, entries = self._node.index, len(self._erasing)
