@@ -820,3 +820,11 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1310](K1310-witness-behind-slices.md) | Fixed | On a slow link, expiring blocks miss since the witness's answer waits behind slices |
 | [K1329](K1329-another-build-of-the-engine.md) | Open | Two builds of an engine that have one version share blocks |
 | [K1363](K1363-valkey-server-ahead-fails-offloads.md) | Open | One Valkey server whose date is ahead fails all expiring offloads to it |
+| [K1183](K1183-erase-forgets-a-node.md) | Fixed | `erase` forgets a node after 16 changes of a list, or a restore of etcd |
+| [K1206](K1206-moved-node-misses.md) | Fixed | A moved node's blocks miss without etcd before an upgrade, and as etcd returns |
+| [K1265](K1265-emptied-etcd-forgets-all-nodes.md) | Open | If etcd is emptied and a new node starts first, `erase` succeeds for that node alone |
+| [K1267](K1267-three-losses-for-safety.md) | Open | A lent node, a lost note of the clock and one damaged file each cost sound blocks |
+| [K1302](K1302-erase-passes-over-a-drive.md) | Fixed | `erase` succeeds, and says nothing of a drive that was left out |
+| [K1346](K1346-sglang-forgets-pages.md) | Open | SGLang's adapter forgets what it knew of a page after 65,536 others |
+| [K1347](K1347-node-forgets-an-identitys-model.md) | Open | `retire --model` passes over an identity that 1,024 others have followed |
+| [K1320](K1320-move-evicts-from-crowded-drives.md) | Open | A move can still evict a few blocks where drives are small and full |
