@@ -1,6 +1,6 @@
 # K1205: Another etcd at one member's address mixes two stores
 
-State: Fixed for nodes
+State: Fixed
 
 **Found by** an independent test, after reports of etcd's own. A stranger had a dead member's address for 9 s. All nodes joined its store of the same name and merged its log, which retired the live generation for good.
 
@@ -9,9 +9,11 @@ State: Fixed for nodes
 **Fix.** A client asks each new connection for its `cluster_id` before it reads or writes, and a node saves that id. A restored or rebuilt etcd has another id too, so the id alone cannot decide. The client follows another etcd on two of three signs:
 it has most of the addresses, the known one answers at none, and it has no map, a map of our origin or one of our nodes. Otherwise it counts as a member that is down. A change of `--join` is the operator's word, and discards the saved id.
 
+A command has no saved id. Before it adds a ban or a quota it asks every address, and refuses if two etcds answer.
+
 **Test.** [test_strange_etcd.py](../../tests/membership/test_strange_etcd.py). The run that found it now passes.
 
-**Cost.** One more call for each new connection, which needs no quorum.
+**Cost.** One more call for each new connection, which needs no quorum. A ban or a quota waits 1 s for each member of etcd that is silent.
 
-**Limits.** A command, a rank and a node with no folder believe the first etcd that answers them. So a command that meets the stranger first bans in the other store, if that has the same name, login and secret.
+**Limits.** Other commands, ranks, and nodes with no folder believe the first etcd that answers them.
 A stranger at an etcd's only address looks like that etcd built anew, and so does one with no such store while all true members are silent.

@@ -11,6 +11,7 @@ from cluster import eventually
 from membership.conftest import running_etcd
 from msgspec import json
 
+from kvpact.cli import main
 from kvpact.cluster.etcd.client import Client, EtcdError, Transacted
 from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.etcd.store import Etcd
@@ -89,6 +90,16 @@ def test_a_node_stays_out_of_a_namesake_at_a_members_address(store_alone, cluste
         node.kill(), store_alone.members[0].kill(), stranger.start(), node.start()
         eventually(lambda: "another etcd has" in repr(node.stats()), 60)
         assert eventually(lambda: recent_nodes(etcd), 60) == [namesake.address]
+
+
+@pytest.mark.etcd
+@pytest.mark.slow
+def test_a_ban_is_refused_if_the_addresses_lead_to_two_etcds(store_alone, tmp_path, capsys):
+    (tmp_path / "other").mkdir()
+    with running_etcd(1, tmp_path / "other") as (stranger,):
+        both = store_alone.url.replace("//", f"//{stranger.address},")
+        assert main(["retire", "g1", "--force", "--store", both]) != 0
+    assert "different etcds" in capsys.readouterr().err
 
 
 def recent_nodes(etcd):

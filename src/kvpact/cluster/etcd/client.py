@@ -226,6 +226,18 @@ class Client:
                 raise ValueError("its metrics do not name its process")
         return member[1], started[1]
 
+    def ask_cluster_ids(self) -> list[int]:
+        """At each address of each endpoint; 0 where no etcd answers."""
+        ids = []
+        for member in [each for endpoint in self._endpoints for each in endpoint.members()]:
+            asker = self.copy()
+            asker._endpoints = [member]
+            ids.append(0)
+            with suppress(EtcdError), asker._member():
+                ids[-1] = asker._ask_cluster_id()
+            asker.close()
+        return ids
+
     def move_on(self) -> None:
         """The next call goes to another member."""
         self.close()
@@ -256,14 +268,7 @@ class Client:
             return
         if (new := self._ask_cluster_id()) == self.cluster_id:
             return
-        ids = []
-        for member in [each for endpoint in self._endpoints for each in endpoint.members()]:
-            asker = self.copy()
-            asker._endpoints = [member]
-            ids.append(0)
-            with suppress(EtcdError), asker._member():
-                ids[-1] = asker._ask_cluster_id()
-            asker.close()
+        ids = self.ask_cluster_ids()
         signs = (2 * ids.count(new) > len(ids)) + (self.cluster_id not in ids)
         if signs == 1:
             reader = copy.copy(self)  # on this very connection

@@ -74,6 +74,7 @@ class Admin:
     def revoke(self, entry: bytes) -> list[ConnectionError]:
         """Returns why some nodes that may hold such blocks have not confirmed. A node that is not
         asked has yet to register, and will then read the entry from etcd."""
+        self._check_one_etcd()
         self._check_secret(self.existing().nodes)
         log = EtcdLog(self._etcd)
         _patiently(lambda: log.read(self.snapshot().log_head))
@@ -241,6 +242,15 @@ class Admin:
         # Whoever turns us away is of another store only if this store's nodes let us in.
         if refusals := {a: r for a, r in answers.items() if isinstance(r, Refusal) and r.final}:
             self._check_secret(snapshot.nodes, refusals)
+
+    def _check_one_etcd(self) -> None:
+        """A command cannot know which of two is the store's, and a ban cannot be undone."""
+        self.snapshot()  # so that the names are looked up
+        if len(set(self.client.ask_cluster_ids()) - {0}) > 1:
+            raise ConnectionError(
+                f"nothing was changed, since the addresses in {self._location} lead to different "
+                "etcds; list only those of the store's own"
+            )
 
     def _check_secret(self, addresses: Iterable[str], heard: Mapping[str, object] = {}) -> None:
         """The nodes obey etcd, so a caller whom they refuse must not write there."""
