@@ -8,6 +8,7 @@ from simulated.test_dates import HOUR_S, LONG_S, all_hits, chain_on, store_for
 from simulated.test_unheard_nodes import hits, store_of, store_on, wait
 
 from kvpact import Kind, Reason, Verdict
+from kvpact.backends.native import requests as requests_module
 from kvpact.backends.store_date import UNLINKED_VOTE_S
 from kvpact.timing import RECOVERY_S, VERDICT_S
 from simulation.faults import Faults
@@ -213,3 +214,15 @@ def test_only_calls_that_meet_an_expiring_write_ask_other_nodes():
             assert all(own_call(world, Kind.OFFLOAD, stored.keys).ok)
             asked.append(requests(world.nodes[1:]) - before)
         assert asked == [0, 11]
+
+
+def test_a_reload_that_is_answered_in_turns_goes_on_after_a_write_that_has_ended():
+    """K1334. Its first turns are passed on before any has met an expiring write."""
+    with shared_machine(slice_sizes=(200_000,), capacity_blocks=60, slots=32) as world:
+        stored = store_for(world, world.nodes[0], *[None] * 5, 10, None, LONG_S)
+        keys = [key for each in stored for key in each.exact_keys]
+        keys[20:28] = [keys[20 + at] for at in (0, 4, 1, 5, 2, 6, 3, 7)]
+        stand_still(world, 20)
+        with patch.object(requests_module, "most_blocks", lambda task: 2):
+            done = own_call(world, Kind.RELOAD, keys)
+        assert list(done.ok) == [True] * 20 + [False, True] * 4 + [True] * 4

@@ -34,6 +34,7 @@ class Reading(NamedTuple):
     least_s: float
     most_s: float
     span: Span  # of the half whose dates are closest together
+    date_s: float = inf  # no lead: half of the machines read this date, or an earlier one
 
 
 class Links(Protocol):
@@ -190,7 +191,9 @@ class Witnesses:
         halves = map(Span, leads_s, leads_s[quorum - 1 :])
         span = guess if quorum == 1 else min(halves, key=lambda half: half[1] - half[0])
         least_s = sorted([vote.least_s for vote in votes])[quorum - 1]
-        return Reading(least_s, sorted([vote.most_s for vote in votes])[quorum - 1], span)
+        most_s = sorted([vote.most_s for vote in votes])[quorum - 1]
+        date_s = sorted([vote.clocks.date_s for vote in votes])[quorum - 1]
+        return Reading(least_s, most_s, span, date_s)
 
     def _end(self, ended: _Round, reading: Reading) -> None:
         """It serves the calls of earlier rounds too."""

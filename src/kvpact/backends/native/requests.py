@@ -76,6 +76,8 @@ def question(
 
 
 def get(request_id: int, batch: Batch, now: float, awaited_bytes: int, accepted: Filter) -> Get:
+    if batch.skipped:
+        batch = replace(batch, positions=batch.positions[batch.skipped :])
     task, positions = batch.task, batch.positions
     assert task.slices
     pools = task.slices.pools
