@@ -4,6 +4,7 @@ from math import inf
 
 from kvpact import Kind, Verdict
 from kvpact.keys.forms import hash_of
+from kvpact.timing import OVERDUE_S
 from simulation.deliveries import doubt_ended_s
 from simulation.history import Write
 from simulation.places import nodes_of
@@ -61,7 +62,8 @@ class Excuses:
         ranks, away = {rank.name for rank in replica.ranks}, set()
         for fault in self._history.faults:
             if fault.hosts <= nodes | ranks and self._is_felt(fault, *span):
-                away |= fault.hosts & nodes or nodes  # a rank's own link may be cut
+                may_be_cut_off = fault.to_s - fault.from_s > OVERDUE_S  # if it is a rank's own
+                away |= fault.hosts & nodes or (nodes if may_be_cut_off else set())
         machines = len(nodes) + 1
         return machines - len(away) < max(machines / 2, 2)
 

@@ -111,6 +111,7 @@ class Success:
             return reason in _ANSWERS
         if reason is Reason.CLOCK:
             excuses = self._excuses
+            # For one with no expiry, that is the open bug K1311.
             meets_expiry = life_s(operation) < inf or excuses.terms.may_find_expiring(operation)
             is_in_doubt = excuses.doubt_s(operation) > AGREED_S
             return meets_expiry and (is_in_doubt or excuses.lacks_witnesses(operation))

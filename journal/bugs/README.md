@@ -800,7 +800,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1197](K1197-restart-hides-local-blocks.md) | Fixed | Beside a wrong date, any node's restart hides local blocks |
 | [K1198](K1198-one-of-two-dates-is-ahead.md) | Open | With two machines, one date that is ahead hides retained blocks |
 | [K1263](K1263-old-valkey-data.md) | Open | On Valkey, a replaced write of 0.7, or a restored one of 0.10, can be served |
-| [K1266](K1266-exceptions-for-dates.md) | Argued to be necessary | Promises 7 and 9 have exceptions for dates that disagree |
+| [K1266](K1266-exceptions-for-dates.md) | Necessary for two machines | Promises 7 and 9 have exceptions for dates that disagree |
 | [K1282](K1282-valkey-loses-a-lasting-spare.md) | Fixed | On Valkey, a write is lost when another write of its block expires |
 | [K1251](K1251-old-retention-refuses-a-smaller-capacity.md) | Fixed | Retentions that are over refuse a smaller capacity |
 | [K1171](K1171-bind-mount-hides-an-unmounted-drive.md) | Fixed | Behind a bind mount, an unmounted drive passes for a new one |
@@ -828,3 +828,5 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1346](K1346-sglang-forgets-pages.md) | Open | SGLang's adapter forgets what it knew of a page after 65,536 others |
 | [K1347](K1347-node-forgets-an-identitys-model.md) | Open | `retire --model` passes over an identity that 1,024 others have followed |
 | [K1320](K1320-move-evicts-from-crowded-drives.md) | Open | A move can still evict a few blocks where drives are small and full |
+| [K1311](K1311-plain-offload-fails-for-the-date.md) | Open | An offload with no expiry fails as `clock` if it finds an expiring write that is not confirmed |
+| [K1334](K1334-neighbour-expires-during-a-reload.md) | Fixed | A reload misses a lasting block if its neighbour expires during the call |

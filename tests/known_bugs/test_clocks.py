@@ -6,7 +6,9 @@ from open_bugs import open_bug, promised
 from retention.test_store_date import Store, nodes_on
 from simulated.test_dates import HOUR_S, LONG_S, all_hits, reboot, store_for
 from simulated.test_unheard_nodes import store_of, wait
+from simulated.test_witnesses import own_call, shared_machine, stand_still
 
+from kvpact import Kind, Verdict
 from simulation.network import Endpoint
 
 
@@ -38,3 +40,13 @@ def test_a_container_that_was_never_heard_stops_no_expiring_call_of_a_lone_machi
     store.dial_ahead(nodes[:2])
     store.answer()
     promised(store.confirm().span.is_sure)
+
+
+@open_bug("K1311")
+def test_an_offload_with_no_expiry_stores_anew_what_it_finds_to_have_expired():
+    with shared_machine() as world:
+        (brief,) = store_for(world, world.nodes[0], 10)
+        stand_still(world, 20)
+        done = own_call(world, Kind.OFFLOAD, brief.keys)
+        assert Verdict.HIT not in done.verdicts
+        promised(all(done.ok))
