@@ -54,6 +54,7 @@ from kvpact.node.index.index import Index
 from kvpact.node.index.published import Published
 from kvpact.node.link.gauges import Path
 from kvpact.node.link.turns import Turns
+from kvpact.node.quarantine.withholding import Quarantine
 from kvpact.node.serve import foreign_bans
 from kvpact.node.serve.amendments import Amending
 from kvpact.node.serve.clients import Clients
@@ -508,6 +509,14 @@ def node_keeps_revoked_blocks():
 
 def node_does_not_save_its_log():
     return _disable(NoVolume, "append_log")
+
+
+def restored_node_withholds_nothing():
+    return _disable(Quarantine, "resume")
+
+
+def seal_counts_no_bans():
+    return _disable(Quarantine, "note_bans")
 
 
 def node_tells_no_rank():

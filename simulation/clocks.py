@@ -7,7 +7,7 @@ from kvpact.timing import RECOVERY_S
 from simulation.disks import SAFE_S
 from simulation.faults import Faults
 from simulation.lives import Lives
-from simulation.world import Setup, running
+from simulation.world import LARGE_STORE, Setup, running
 from simulation.wrong_clocks import NOTICE_S, set_date, slew
 
 ERRORS_S = (0.6, 3, 40, 3600, 10**8)
@@ -19,7 +19,12 @@ EVENTS += ("reboot wrong", "reboot", "restart rank")
 
 def clocks(clock, ranks):
     rng = clock.rng
-    setup = Setup(min(ranks, 2), replicas=2, nodes=clock.draw("nodes", (1, 2, 3, 5)), durable=True)
+    setup = Setup(
+        min(ranks, 2),
+        replicas=2,
+        nodes=clock.draw("nodes", (1, 2, 3, 5, LARGE_STORE)),
+        durable=True,
+    )
     setup.drives = clock.draw("drives", (0, 0, 1))
     setup.hasty = clock.draw("hasty", (False, False, True))  # so links open only when needed
     with running(clock, setup) as world:

@@ -19,6 +19,8 @@ DURATIONS_S = (0.01, 0.1, 0.4, 0.8, 1.05, 1.3, 2.0, 3.5)
 RESTART_DELAYS_S = (0.001, 0.02, 0.2, 1.2, 3.0)
 LONG_S = (9.5, 14.0, 17.0)  # just under the promised 10 s, and around a write's expiry
 RESTORE_S = 0.05
+DOWNTIMES_S = (2.0, 8.0, 20.0)  # of a machine, over which blocks expire
+SNAPSHOTS = "volume", "machine"  # both bring back the seals of files, and the second reboots
 MAX_BACKUP_BYTES = 32 << 20  # to copy more would slow the run down
 SEAL_TAGS = {kind.__struct_config__.tag for kind in get_args(SealMessage)}
 
@@ -235,6 +237,9 @@ class Faults:
     def freeze_node(self, rank, seconds):
         self.freeze(self._rng.choice(self._world.nodes), self._long(seconds))
 
+    def freeze_rank(self, rank, seconds):
+        self.freeze(rank, self._long(seconds))
+
     def freeze(self, victim, seconds):
         """A node's or a rank's machine is suspended. Its clocks go on from where they stopped."""
         is_node, now = victim in self._world.nodes, self._clock.now
@@ -264,6 +269,16 @@ class Faults:
     def reboot_node(self, rank, seconds):
         if (node := self._rng.choice(self._world.nodes)).process.alive:
             self.reboot(node, seconds)
+
+    def reboot_slowly(self, rank, seconds):
+        self.reboot_node(rank, self._rng.choice(DOWNTIMES_S))
+
+    def reboot_store(self, rank, seconds):
+        """No log is whole afterwards, and one node is back later than the others."""
+        late = self._rng.choice(self._world.nodes)
+        for node in self._world.nodes:
+            if node.process.alive:
+                self.reboot(node, seconds + self._rng.choice(DOWNTIMES_S) * (node is late))
 
     def cut_power(self, rank, seconds):
         if (node := self._rng.choice(self._world.nodes)).process.alive:
@@ -317,15 +332,18 @@ class Faults:
             self._world.history.deliveries.seal_breaks(node.name)
             node.lose_log()
 
-    def put_node_back(self, rank, seconds):
+    def restore_snapshot(self, rank, seconds):
+        self.put_node_back(rank, seconds, self._rng.choice(SNAPSHOTS))
+
+    def put_node_back(self, rank, seconds, kind="copy"):
         """After so long, it starts again from a backup that is made now."""
         node = self._rng.choice(self._world.nodes)
         if node not in self._backed_up and self._world.capacity_bytes <= MAX_BACKUP_BYTES:
-            self._clock.after(seconds, self.back_up(node))
+            self._clock.after(seconds, self.back_up(node, kind))
             self.end_s = max(self.end_s, self._clock.now + seconds + RESTORE_S)
 
-    def back_up(self, node):
-        """Returns what puts the node back to its present state."""
+    def back_up(self, node, kind="copy"):
+        """Returns what puts the node back to its present state. Other kinds are in SNAPSHOTS."""
         backup, made_s = node.back_up(), self._clock.now
         self._backed_up.add(node)
 
@@ -337,7 +355,11 @@ class Faults:
                 self._world.history.deliveries.node_put_back(node.name, made_s)
                 self._world.history.counts["nodes put back"] += 1
                 self._world.history.deliveries.seal_breaks(node.name)
-                node.restore(backup)
+                node.restore(backup, is_snapshot=kind in SNAPSHOTS)
+                if kind == "machine":
+                    node.reboot()
+                # Its timer goes on from the backup's note, if that is of another boot.
+                self._world.history.clocks.timer_lag_s += self._clock.now
 
         return put_back
 
@@ -598,6 +620,7 @@ STORE_KINDS = [
     "stutter_node",
     "lose_packets_of_node",
 ]
+MACHINE_KINDS = ["reboot_slowly", "reboot_store", "restore_snapshot", "freeze_rank"]
 HARMLESS_TO_DISKS = (
     "slow_drive",
     "hang_drive",

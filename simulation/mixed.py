@@ -10,11 +10,11 @@ from simulation.chains import Chains, Conversations
 from simulation.clocks import ERRORS_S
 from simulation.ending import conclude
 from simulation.eras import next_erasure
-from simulation.faults import DISK_KINDS, KINDS, STORE_KINDS
+from simulation.faults import DISK_KINDS, KINDS, MACHINE_KINDS, STORE_KINDS
 from simulation.races import SLICE_SIZES, disturb, draw_setup
 from simulation.revocations import Operator
 from simulation.workload import SharedKeys, Traffic
-from simulation.world import running
+from simulation.world import LARGE_STORE, running
 from simulation.wrong_clocks import set_date
 
 TENANTS, FLOODER = ("acme", "other", None), "flooder"
@@ -28,7 +28,7 @@ STORE_FAULTS = [kind for kind in KINDS if "node" in kind] + STORE_KINDS
 def mixed(clock, ranks):
     """Replicas race on plain keys or on chains. Each feature is in some of the runs."""
     rng, setup = clock.rng, _draw_setup(clock, min(ranks, 3))
-    kinds = KINDS + 2 * STORE_FAULTS + DISK_KINDS * bool(setup.drives)
+    kinds = KINDS + 2 * STORE_FAULTS + 4 * MACHINE_KINDS + DISK_KINDS * bool(setup.drives)
     clock.prefer({"faults": rng.sample(kinds, rng.choice((1, 2, 3, 5, len(kinds))))})
     with running(clock, setup) as world:
         racks = clock.draw("racks", (0, 2, 3))
@@ -55,9 +55,8 @@ def mixed(clock, ranks):
 def _draw_setup(clock, ranks):
     sizes = clock.draw("sizes", ((), (), (1, 2), (3, 2), (1, 2, 4)))
     clock.prefer({"replica_sizes": sizes, "encrypted": clock.chance(0.3)})
-    clock.prefer(
-        {"nodes": clock.rng.choice((2, 3, 4, 6)), "drives": clock.rng.choice((0, 0, 1, 2))}
-    )
+    [nodes] = clock.rng.choices((2, 3, 4, 6, LARGE_STORE), (2, 2, 2, 2, 1))
+    clock.prefer({"nodes": nodes, "drives": clock.rng.choice((0, 0, 1, 2))})
     capacity_blocks = clock.draw("capacity", (30, 160, 4000))
     setup = draw_setup(clock, 4 if sizes else ranks, capacity_blocks, SLICE_SIZES[:4])
     setup.slots, setup.tenants = 400, TENANTS[: clock.draw("tenants", (1, 2, 3))]

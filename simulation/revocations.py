@@ -8,11 +8,11 @@ from kvpact.protocol.messages import PURPOSE, Answer, Revoke
 from kvpact.protocol.revocations import retirement, store_id
 from simulation.disks import SAFE_S
 from simulation.ending import AFTERSHOCK_S, conclude
-from simulation.faults import DURATIONS_S, Faults
+from simulation.faults import DOWNTIMES_S, DURATIONS_S, SNAPSHOTS, Faults
 from simulation.history import Fault
 from simulation.network import Endpoint
 from simulation.process import Process
-from simulation.world import RECOVERY_BOUND_S, Setup, running
+from simulation.world import LARGE_STORE, RECOVERY_BOUND_S, Setup, running
 
 SPREAD_S = 2.0  # in which healthy ranks have agreed on a withdrawal, and every node has it
 
@@ -37,7 +37,8 @@ def revocations(clock, ranks):
             world.match(reader, prompt + world.fresh_keys(1))
             clock.run(clock.now + 0.05)
         clock.run(clock.now + SAFE_S * bool(setup.drives))
-        put_backs = [faults.back_up(node) for node in world.nodes]
+        kind = clock.given("backup", "copy")
+        put_backs = {node: faults.back_up(node, kind) for node in world.nodes}
         exact_keys = [list(keys) for keys in zip(*_exact_keys(world, prompt), strict=False)]
 
         def ask():
@@ -45,7 +46,7 @@ def revocations(clock, ranks):
                 for keys in (*exact_keys, prompt):
                     world.start(replica, rng.choice((Kind.RELOAD, Kind.LOOKUP)), keys)
                 world.match(replica, prompt)
-                if retires:
+                if retires and clock.given("offloads", True):
                     world.store_plain(replica, world.fresh_keys(1))
 
         began_s = clock.now
@@ -54,16 +55,22 @@ def revocations(clock, ranks):
         else:
             withdraw(world, offloads)
         ask()
-        if clock.draw("forgetful", ("nodes", "nodes", "ranks")) == "nodes":
+        forgetful = clock.draw("forgetful", ("nodes", "nodes", "ranks"))
+        if forgetful == "nodes":
             _restart_ranks(
                 world, faults, rng.sample(world.ranks, rng.choice((0, len(world.ranks))))
             )
-            for put_back in put_backs:
+            for put_back in put_backs.values():
                 put_back()
+        elif forgetful == "all that are there":
+            away = rng.sample(world.nodes, rng.choice((1, 1, nodes - 1)))
+            faults.lose_nodes(away, rng.choice(("death", "pause", "cut")), rng.choice(DOWNTIMES_S))
+            _replace_ranks(world, faults)
+            for node in world.nodes:
+                if node not in away:
+                    put_backs[node]()
         else:
-            for rank in world.ranks:
-                rank.machine.log_copy.entries.clear()
-            _restart_ranks(world, faults, world.ranks)
+            _replace_ranks(world, faults)
             for node in world.nodes:
                 faults.restart_now(node, 0.1)
                 if setup.drives:
@@ -83,6 +90,17 @@ def revocations(clock, ranks):
                 for rank in replica.ranks:
                     rank.soon(clock.now, rank.switch, 1)
         return conclude(world, [tuple(spared)])
+
+
+def restores(clock, ranks):
+    """After a retirement that no rank recalls, some nodes are put back while the rest are away."""
+    rng = clock.rng
+    clock.prefer({"forgetful": "all that are there", "retires": True, "drives": 0})
+    clock.prefer({"offloads": False})  # a restored node takes those: K1333
+    clock.prefer(
+        {"nodes": rng.choice((2, 3, LARGE_STORE)), "backup": rng.choice(("copy", *SNAPSHOTS))}
+    )
+    return revocations(clock, ranks)
 
 
 def withdraw(world, offloads):
@@ -139,6 +157,13 @@ def _exact_keys(world, hashes):
         [key for (_, (name, *_)), keys in known.items() if name == wanted for key in keys[:1]]
         for wanted in hashes
     ]
+
+
+def _replace_ranks(world, faults):
+    """By ones that know no ban."""
+    for rank in world.ranks:
+        rank.machine.log_copy.entries.clear()
+    _restart_ranks(world, faults, world.ranks)
 
 
 def _restart_ranks(world, faults, ranks):

@@ -23,7 +23,7 @@ from simulation.racks import late_news, lost_rack, viral_prompt
 from simulation.repeats import repeated_prompts, repeats
 from simulation.replacements import replacements
 from simulation.retention import retention
-from simulation.revocations import revocations
+from simulation.revocations import restores, revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.starved import starved
@@ -127,7 +127,6 @@ SCENARIOS = {
     written_between_reads: 0,
     repeats: 0,
     absences: 0,
-    clocks: 0,
     repeated_prompts: 0,
     foreign_bans: 0,
 }
@@ -140,6 +139,8 @@ FEATURES = {
     viral_prompt: 1,
     late_news: 1,
     ailing: 1,
+    clocks: 4,
+    restores: 2,
 }
 BY_NAME = {scenario.__name__: scenario for scenario in SCENARIOS | FEATURES}
 

@@ -27,6 +27,7 @@ from simulation.success import Success
 
 WATCH_S = 0.1
 DEFAULT_SHAPE = "apart"  # how a replica's ranks lie on machines
+LARGE_STORE = SMALL_STORE_NODES + 4  # nodes. A rank then has links to only some
 LEAST_CODED_BYTES = 1024
 RECOVERY_BOUND_S = 10.0
 PROBES_A_NODE = 3  # fresh keys fall where they will, so a node may take several
@@ -231,8 +232,14 @@ class World:
 
     def _stores_everywhere(self, replica, store):
         waiting, until_s = {node.name for node in self.nodes}, self.clock.now + RECOVERY_BOUND_S
+        # One probe after another would need longer than the promise allows to meet so many nodes.
+        is_large = len(self.nodes) > SMALL_STORE_NODES
+        blocks = len(self.nodes) if is_large and store == self.store_plain else 3
         for probes in count(1):
-            offload = store(replica, self.fresh_keys(min(self.setup.capacity_blocks, 3)))
+            if is_large and store != self.store_plain:
+                first = next(node for node in self.nodes if node.name in waiting)
+                store = partial(self.store_chain, node=first)
+            offload = store(replica, self.fresh_keys(min(self.setup.capacity_blocks, blocks)))
             if not offload.ok or self.clock.now > until_s:
                 return False
             waiting -= self.history.deliveries.hosts_of(offload)

@@ -3,6 +3,7 @@
 from unittest.mock import patch
 
 import pytest
+from open_bugs import open_bug, promised
 
 from kvpact import Kind, Reason
 from kvpact.executor.transfer.nodes import Nodes
@@ -15,12 +16,14 @@ from simulation.clock import Clock
 from simulation.excuses import Excuses
 from simulation.faults import Faults
 from simulation.history import Write
+from simulation.mixed import mixed
 from simulation.places import moved_to, nodes_of
 from simulation.retention import _call as call
-from simulation.revocations import Operator
+from simulation.revocations import Operator, retire
 from simulation.scenarios import simulate
+from simulation.starved import starved
 from simulation.success import Success
-from simulation.world import Setup, running
+from simulation.world import LARGE_STORE, Setup, running
 
 
 def offload(world, keys, tenant=None, **terms):
@@ -201,3 +204,55 @@ def test_a_seconds_backup_undoes_only_a_retention_that_its_owner_may_have_missed
 def test_a_node_is_within_its_part_of_a_quota_a_minute_after_the_only_fault():
     """Its cause is not known, so it is not staged yet. Since 0.12 this seed draws another run."""
     simulate(901899)
+
+
+@open_bug("K1333")
+def test_a_restored_node_serves_no_new_write_of_a_generation_that_an_absent_node_knows_is_retired():
+    with running(clock := Clock(0), Setup(ranks=1, nodes=2, durable=True)) as world:
+        world.wait_healthy()
+        (restored, away), [rank], faults = world.nodes, world.ranks, Faults(world)
+        keys, put_back = world.keys_on(restored, 4), faults.back_up(restored)
+        retire(world, rank.generation)
+        world.history.revoked.clear()  # or the run would end at the offload, before any hit
+        faults.restart_now(away, 60)
+        rank.machine.log_copy.entries.clear()
+        faults.strike("crash_now", rank, 0)
+        put_back()
+        clock.run(clock.now + 15)
+        call(world, Kind.OFFLOAD, keys)
+        promised(not any(call(world, Kind.RELOAD, keys).first.ok))
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_lasting_block_hits_though_its_neighbour_expires_during_the_reload(seed):
+    """K1334. The node answers in several parts, and each has blocks of both kinds."""
+    setup = Setup(ranks=1, nodes=2, delay_s=0.02, slice_sizes=(32 << 10,))
+    with running(clock := Clock(seed), setup) as world:
+        world.wait_healthy()
+        keys = world.keys_on(world.nodes[0], 48)
+        assert call(world, Kind.OFFLOAD, keys[::2]).ok
+        for key in keys[1::2]:
+            assert call(world, Kind.OFFLOAD, [key], expire_s=5).ok
+        until_s = clock.now + 5
+        while clock.now < until_s:
+            assert all(call(world, Kind.RELOAD, keys).first.ok[::2])
+
+
+@pytest.mark.slow
+@open_bug("K1331")
+def test_no_node_is_taken_for_slow_when_a_shortage_of_cores_ends():
+    """About one such run in three shows it."""
+    for seed in range(30):
+        simulate(seed, (trace := []).append, scenario=starved, ranks=1, share=1 / 40, nodes=2)
+        promised(not any("far slower than other nodes" in line for line in trace), seed)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(reason="K1335", strict=True, raises=pytest.RaisesExc(Violation, match="quota"))
+def test_the_nodes_of_a_large_store_in_racks_keep_to_their_parts_of_a_quota_of_pairs():
+    """Most such runs show it."""
+    given = {"scenario": mixed, "nodes": LARGE_STORE, "racks": 3, "ranks": 1, "sizes": ()}
+    given |= {"replicas": 1, "quota": 4, "flood": True, "pairing": 0.9, "capacity": 160}
+    given |= dict.fromkeys(("drives", "fault_clusters", "erasures", "retaining"), 0)
+    for seed in range(10):
+        simulate(seed, delay_s=0.003, **given)

@@ -7,7 +7,7 @@ from planted import assert_caught
 
 from simulation import bugs
 from simulation.disks import disks
-from simulation.revocations import revocations
+from simulation.revocations import restores, revocations
 from simulation.rivals import failed_rival, stuck_replica
 from simulation.rollbacks import rollbacks
 from simulation.scenarios import conversations, full, long, race, simulate, stragglers
@@ -139,6 +139,8 @@ CASES = {
     bugs.write_in_doubt_hides_the_stored_one: ("saved means readable", {"scenario": two_writes}),
     bugs.node_keeps_revoked_blocks: ("revoked", {"scenario": revocations}),
     bugs.node_does_not_save_its_log: ("revoked", {"scenario": revocations, "forgetful": "ranks"}),
+    bugs.restored_node_withholds_nothing: ("revoked", {"scenario": restores, "nodes": 2}),
+    bugs.seal_counts_no_bans: ("revoked", {"scenario": restores, "nodes": 2, "backup": "volume"}),
     bugs.node_tells_no_rank: ("revoked", FORGETFUL_NODES),
     bugs.rank_brings_no_log: ("revoked", FORGETFUL_NODES),
     bugs.rank_does_not_save_its_log: ("revoked", FORGETFUL_NODES),

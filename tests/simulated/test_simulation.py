@@ -7,8 +7,12 @@ from pathlib import Path
 import pytest
 
 from simulation.blocking import skip_calls
+from simulation.faults import MACHINE_KINDS, SNAPSHOTS
 from simulation.machine import SHAPES
+from simulation.mixed import mixed
+from simulation.revocations import restores
 from simulation.scenarios import SCENARIOS, race, simulate
+from simulation.world import LARGE_STORE
 
 ROOT = Path(__file__).parents[2]
 
@@ -51,6 +55,23 @@ def test_blocks_are_stored_twice_and_exact_keys_miss_when_a_node_forgets(fault):
     given |= {"drives": 0}
     counts = counts_of(range(8), **given)
     assert counts["blocks stored twice"] and counts["misses of exact keys judged"]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("nodes", [3, LARGE_STORE])
+@pytest.mark.parametrize("fault", MACHINE_KINDS)
+def test_the_promises_hold_when_machines_reboot_stand_still_or_are_restored(fault, nodes):
+    given = {"scenario": mixed, "ranks": 1, "sizes": (), "replicas": 2, "durable": True}
+    given |= {"faults": [fault], "fault_clusters": 2, "expiring": 0.2, "erasures": 1}
+    given |= {"quota": 0, "retaining": 0, "flood": False, "slice_sizes": (24,)}
+    counts = counts_of(range(2), nodes=nodes, **given)
+    assert counts["faults"] and counts["hit"]
+
+
+@pytest.mark.parametrize("nodes", [3, LARGE_STORE])
+@pytest.mark.parametrize("backup", ["copy", *SNAPSHOTS])
+def test_a_restored_node_serves_no_retired_block_while_those_that_know_are_away(backup, nodes):
+    assert counts_of(range(2), scenario=restores, backup=backup, nodes=nodes)["nodes put back"]
 
 
 def test_a_run_replays_from_its_seed():
