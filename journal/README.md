@@ -155,6 +155,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 - [The independent check of 0.10](independent-check.md)
 - [Simulating the code that ships](simulation.md)
+- [Simulating restarts, reboots and restores](simulating-restarts.md)
 - [A load generator with no coordinator](load-generator.md)
 - [Checking ten million blocks](history-checker.md)
 - [Collecting and checking the history of 960 replicas](shrunk-histories.md)

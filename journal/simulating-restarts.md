@@ -1,4 +1,4 @@
-# Simulating the node that ships
+# Simulating restarts, reboots and restores
 
 ## The problem
 
@@ -15,7 +15,7 @@ Real files in a temporary folder were not tried: they need threads and the machi
 | A late hit | Any, if two machines were wrong at some moment of the run | Only if at least two, and half of those that vote, were wrong during that read or its write |
 | An evicted retained block | With drives, after any death or sick drive of its node | Only if a drive of its node is damaged, or was sick in the last 10 s |
 | A retention that is not granted | After a sick drive anywhere | The same as the last, on the call's own nodes |
-| A withheld block (new) | | From a reboot or a restore until a rank vouches for the node. That may be late only during another fault, or by 1 s in a large store |
+| A withheld block (new) | | From a reboot or a restore until a rank vouches for the node. That may be late only during a fault of the reader's, or one that leaves no whole log in reach, or by 1 s in a large store. A first draft took any second fault, which a review found too wide |
 
 The narrower excuses made no seed fail that had passed, as far as was seen: 240 of `mixed`, and 200 with floods, retention, restarts and sick drives.
 

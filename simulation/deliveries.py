@@ -76,8 +76,8 @@ class Deliveries:
         self._by_write = defaultdict(list)  # by operation and position
         self.forgetful_hosts = set()  # that have lost blocks to a fault
         self.put_back_s = defaultdict(list)  # by host
-        # By host: from a fault that has broken its seal, until a rank has vouched for its log.
-        self._doubts_s = defaultdict(list)
+        # By host: from each start without a seal, until a rank has vouched for its log.
+        self._doubts_s = defaultdict(lambda: [[0.0, inf]])
         self._parcels = {}  # from other nodes, by link and id: their blocks, and from when to when
         self._detours = []  # the host whose address led to a stand-in, that one, and the span
         self._names = defaultdict(dict)  # ids less their place, by plain key or hash
@@ -156,6 +156,11 @@ class Deliveries:
 
     def seal_breaks(self, host):
         self._doubts_s[host].append([self._clock.now, inf])
+
+    def was_whole(self, host, from_s, to_s):
+        return not any(
+            start_s <= to_s and from_s <= end_s for start_s, end_s in self._doubts_s[host]
+        )
 
     def withheld_until_s(self, host, written_s, at_s):
         """If the node had to withhold a write of that time then, or else -inf."""

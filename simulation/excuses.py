@@ -100,21 +100,22 @@ class Excuses:
 
     def withheld(self, host, written_s, reader):
         """After a reboot or a restore, a node serves no earlier write until a rank has vouched for
-        it. Only another fault may delay that, and in a large store the reading of many logs."""
+        it. That may be delayed by a fault of the reader's, by one that leaves no whole log in
+        reach, and in a large store by the reading of many logs."""
         began_s, until_s = reader.began_s, reader.first.ended_s
         vouched_s = self._deliveries.withheld_until_s(host, written_s, until_s)
         if vouched_s < began_s:
             return False
         if vouched_s < until_s + VOUCHING_S and not self._setup.reads_all_logs_first:
             return True
-        replica = reader.replica
-        hosts = {each.name for each in (*replica.world.nodes, *replica.ranks)}
-        return any(
-            fault.hosts <= hosts
-            and fault.hosts != {host}
-            and self._is_felt(fault, began_s, until_s)
-            for fault in self._history.faults
-        )
+        nodes = {node.name for node in reader.replica.world.nodes}
+        ranks, troubled = {rank.name for rank in reader.replica.ranks}, set()
+        for fault in self._history.faults:
+            if fault.hosts <= nodes | ranks and self._is_felt(fault, began_s, until_s):
+                troubled |= fault.hosts - {host}
+        others = nodes - troubled - {host}
+        has_witness = any(self._deliveries.was_whole(node, began_s, until_s) for node in others)
+        return bool(troubled & ranks or (troubled and not has_witness))
 
     def lost(self, whole, reader):
         """The same for any other key, which needs the write's verdict too."""

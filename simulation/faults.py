@@ -262,6 +262,8 @@ class Faults:
         if node.stats().evicted:
             history.evicting_hosts.add(node.name)
         history.deliveries.node_dies(node.process)
+        if not (node.files.has_directory or node.drives):
+            history.deliveries.seal_breaks(node.name)
         node.crash()
         self._clock.after(seconds, node.start)
         self._mark([node], seconds)

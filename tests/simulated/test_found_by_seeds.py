@@ -243,8 +243,10 @@ def test_a_lasting_block_hits_though_its_neighbour_expires_during_the_reload(see
 def test_no_node_is_taken_for_slow_when_a_shortage_of_cores_ends():
     """About one such run in three shows it."""
     for seed in range(30):
-        simulate(seed, (trace := []).append, scenario=starved, ranks=1, share=1 / 40, nodes=2)
-        promised(not any("far slower than other nodes" in line for line in trace), seed)
+        try:
+            simulate(seed, (trace := []).append, scenario=starved, ranks=1, share=1 / 40, nodes=2)
+        finally:  # the bug may also make a later call miss
+            promised(not any("far slower than other nodes" in line for line in trace), seed)
 
 
 @pytest.mark.slow
