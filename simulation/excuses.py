@@ -101,7 +101,7 @@ class Excuses:
     def withheld(self, host, written_s, reader):
         """After a reboot or a restore, a node serves no earlier write until a rank has vouched for
         it. That may be delayed by a fault of the reader's, by one that leaves no whole log in
-        reach, and in a large store by the reading of many logs."""
+        reach (K1200, K1352), and in a large store by the reading of many logs."""
         began_s, until_s = reader.began_s, reader.first.ended_s
         vouched_s = self._deliveries.withheld_until_s(host, written_s, until_s)
         if vouched_s < began_s:

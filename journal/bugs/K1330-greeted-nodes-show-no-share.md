@@ -2,7 +2,7 @@
 
 State: Open
 
-**Found by** a simulated test of 70 nodes, once the simulation's nodes began without a whole log, as real ones do.
+**Found by** a simulated test of 70 nodes, once the simulation's nodes began without a whole log, as real ones do. Whether 0.12 has it is not known, since its simulation never vouched.
 
 **Cause.** In a new store, or after all nodes have rebooted, a rank greets every node to read its log. `Stats.nodes` gives 0 for a node that is being greeted,
 and the greeting cannot end while the rank can open no link. No call fails for it, and the node is not reported as sick.

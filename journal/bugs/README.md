@@ -830,3 +830,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1320](K1320-move-evicts-from-crowded-drives.md) | Open | A move can still evict a few blocks where drives are small and full |
 | [K1311](K1311-plain-offload-fails-for-the-date.md) | Open | An offload with no expiry fails as `clock` if it finds an expiring write that is not confirmed |
 | [K1334](K1334-neighbour-expires-during-a-reload.md) | Fixed | A reload misses a lasting block if its neighbour expires during the call |
+| [K1330](K1330-greeted-nodes-show-no-share.md) | Open | A rank that is short of descriptors shows no share for the nodes whose logs it seeks |
+| [K1331](K1331-slow-after-a-shortage.md) | Open | A node is taken for slow when a shortage of cores ends |
+| [K1333](K1333-new-writes-of-a-retired-generation.md) | Open | A restored node stores and serves new blocks of a retired generation |
+| [K1335](K1335-parts-of-a-quota-in-a-large-store.md) | Open | In a large store in racks, nodes keep more than their parts of a quota of pairs |
