@@ -834,3 +834,4 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1331](K1331-slow-after-a-shortage.md) | Open | A node is taken for slow when a shortage of cores ends |
 | [K1333](K1333-new-writes-of-a-retired-generation.md) | Open | A restored node stores and serves new blocks of a retired generation |
 | [K1335](K1335-parts-of-a-quota-in-a-large-store.md) | Open | In a large store in racks, nodes keep more than their parts of a quota of pairs |
+| [K1332](K1332-dropped-record-shortens-the-wait.md) | Fixed | A node is declared dead early after etcd has dropped all records |

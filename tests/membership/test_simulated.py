@@ -11,7 +11,6 @@ from kvpact.cluster.node import attendance
 from kvpact.cluster.timing import PARTING_S, UNPOLLED_S, VISIT_S
 from kvpact.keys.identity import generation_id
 from kvpact.protocol.revocations import retirement
-from simulation.checks import Violation
 from simulation.membership import World, simulate
 from simulation.membership.bugs import BUGS, planted
 from simulation.membership.node import STORE_ID
@@ -31,18 +30,9 @@ SEEDS = {story: 1 for story in STORIES if story.startswith("large")}
 SEEDS |= {"blind_editors": 2, "large_nuisance": 2, "minority": 4, "power_cut": 5}
 
 
-K1332 = pytest.mark.xfail(
-    reason="K1332", strict=True, raises=pytest.RaisesExc(Violation, match="steady map")
-)
-
-
 @pytest.mark.parametrize(
     ("story", "seed"),
-    [
-        pytest.param(story, seed, marks=[K1332] * ((story, seed) == ("nuisance", 9)))
-        for story in STORIES
-        for seed in range(SEEDS.get(story, 10))
-    ],
+    [(story, seed) for story in STORIES for seed in range(SEEDS.get(story, 10))],
 )
 def test_the_promises_hold(story, seed):
     counts = simulate(seed, story=STORIES[story])
@@ -109,6 +99,18 @@ def test_one_slow_link_to_etcd_holds_up_no_change_of_the_map(delay_s, outage):
         victim.kill()
         require_writes(world, FAILOVER_S)
         assert len(world.map.members) == 3
+
+
+def test_a_record_that_etcd_drops_early_shortens_no_wait():
+    """K1332. The node's address refuses connections, for less than a crash is given."""
+    with World(0) as world:
+        node, *_ = form(world, 5, durable=True, replicas=1)
+        before, world.rejects_until_s = world.map, inf
+        world.disturb()
+        world.etcd.end_leases()
+        node.pause(6.3)
+        world.wait(10)
+        assert world.map == before
 
 
 def test_a_node_whose_drain_is_undone_as_it_exits_is_not_waited_for():

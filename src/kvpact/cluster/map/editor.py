@@ -34,6 +34,10 @@ class MapEditor:
         self._long_absent: Collection[Volume] | None = None  # since before most fell silent
         self._at_rest: object = None  # the last state that called for no change
 
+    def note_dropped_record(self, due_s: float) -> None:
+        """Its node's own has ended before that time, so the missing ones may have too."""
+        self._silences.records_due_s = due_s
+
     def propose(
         self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float, level: int = 0
     ) -> Change | None:

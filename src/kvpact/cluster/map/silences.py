@@ -5,7 +5,7 @@ record in etcd and does not answer the editor. One that has only lost etcd there
 
 A link that is broken for under 10 s must leave the map as it is. The count starts only when the
 node's record ends, at least 1.2 s into the break. That margin covers a call to etcd that is lost at
-the very end of the break.
+the very end of the break. If etcd has dropped the records early, the count starts no earlier.
 
 If most members are out of reach, it is likelier that the editor is, together with etcd. Ranks may
 still be using them, so the count stands at zero for as long as that lasts.
@@ -38,6 +38,7 @@ class Finding(NamedTuple):
 class Silences:
     def __init__(self) -> None:
         self._now = self._outnumbered_s = -inf
+        self.records_due_s = -inf  # until when the records that etcd has dropped would have lasted
         self._since_s: dict[str, float] = {}
         self._vouched_s: dict[str, float] = {}
 
@@ -53,7 +54,8 @@ class Silences:
             self._outnumbered_s = now
         if now - self._now > ALIVE_TTL_S:  # whatever kept this node from etcd may have kept others
             self._since_s = {}
-        self._now, self._since_s = now, {name: self._since_s.get(name, now) for name in silent}
+        self._now, begin_s = now, max(now, self.records_due_s)
+        self._since_s = {name: self._since_s.get(name, begin_s) for name in silent}
 
     def overdue(self, findings: Mapping[str, Finding], unwanted: Collection[str]) -> list[str]:
         """`findings` are by the name of the member whose address was asked. The operator has

@@ -173,6 +173,8 @@ class Rounds:
         role = self._attendance.choose(snapshot, volume.name, _needs_record(snapshot, before))
         own = snapshot.records.get(volume.name)
         own = own if own and own.process == before.record.process else None
+        if not own:
+            self._editor.note_dropped_record(self._kept_s + ALIVE_TTL_S)
         ttl_s = record_ttl_s(role, snapshot)
         is_registered = own is not None and role is not Role.AWAY and ttl_s == self._ttl_s
         # Busy rounds may skip it, but never by more than LONGEST_ROUND_S (see `silences`).
