@@ -8,7 +8,8 @@ State: Fixed
 
 **Fix.** An editor whose own record has ended early counts no silence from before that record was due.
 A first attempt had editors notice that no record had lasted. It failed, since a node that has just become an editor has seen none before.
+More seeds showed a second cause. A node that edited only while another was silent kept its count, and went on with it if that one fell silent again within 2 s. It now forgets its counts when it stops editing.
 
-**Test.** `test_a_record_that_etcd_drops_early_shortens_no_wait` in [test_simulated.py](../../tests/membership/test_simulated.py).
+**Test.** `test_a_record_that_etcd_drops_early_shortens_no_wait` and the next in [test_simulated.py](../../tests/membership/test_simulated.py).
 
 **Cost.** A node that dies just as etcd drops the records is declared dead up to 2 s later than before.

@@ -113,6 +113,20 @@ def test_a_record_that_etcd_drops_early_shortens_no_wait():
         assert world.map == before
 
 
+def test_an_editor_that_stood_in_does_not_join_two_silences():
+    """K1332. It stands in for the silent node, so it does not see that one return for a second."""
+    with World(0) as world:
+        node = min(form(world, 4, durable=True, replicas=1), key=lambda each: each.name)
+        before, world.rejects_until_s = world.map, inf
+        world.disturb()
+        node.pause(4)
+        world.wait(5)
+        world.etcd.end_leases()
+        node.pause(5)
+        world.wait(10)
+        assert world.map == before
+
+
 def test_a_node_whose_drain_is_undone_as_it_exits_is_not_waited_for():
     with World(0) as world:
         leaver, *_ = form(world, 3, durable=True, replicas=1)

@@ -38,6 +38,10 @@ class MapEditor:
         """Its node's own has ended before that time, so the missing ones may have too."""
         self._silences.records_due_s = due_s
 
+    def stand_down(self) -> None:
+        """Other nodes edit, so it will not see a silent member return."""
+        self._silences.forget()
+
     def propose(
         self, snapshot: Snapshot, findings: Mapping[str, Finding], now: float, level: int = 0
     ) -> Change | None:

@@ -42,6 +42,9 @@ class Silences:
         self._since_s: dict[str, float] = {}
         self._vouched_s: dict[str, float] = {}
 
+    def forget(self) -> None:
+        self._since_s = {}
+
     def note_vouched(self, running: Collection[str]) -> None:
         """After `note`, with the members that some editor lists as running."""
         vouched_s, now = self._vouched_s, self._now

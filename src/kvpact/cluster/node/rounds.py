@@ -390,6 +390,7 @@ class Rounds:
 
     def _edit(self, name: str) -> Change | None:
         if not self.edits:
+            self._editor.stand_down()
             self._probe([])
             return None
         snapshot, editor = self._etcd.snapshot(), self._editor
