@@ -13,6 +13,7 @@ from cluster import eventually
 from disk.nodes import disk_flags, quiet_folder
 from durable import restart
 from membership.blocks import stop
+from parallel.stalls import Stalls
 from raw import RawClient, revoke
 from writes import new_keys
 
@@ -39,8 +40,8 @@ def replica_of(cluster, **options):
 
 def store_some(cluster, **options):
     replica, keys = replica_of(cluster), new_keys(len(SLOTS))
-    done = replica.run("offload", keys, SLOTS, **options)
-    assert all(done.ok)
+    with Stalls() as stalls:
+        done = stalls.ok(replica.run, "offload", keys, SLOTS, **options)
     replica.close()
     return keys, done.exact_keys
 
@@ -114,11 +115,15 @@ def test_a_plain_restart_needs_no_other_node_but_ends_no_quarantine(cluster, tmp
     assert not hits(replica_of(cluster), keys)
 
 
-def test_one_whole_log_is_enough_though_another_node_is_dead(cluster, tmp_path):
+def test_one_whole_log_is_enough_though_another_node_is_dead(cluster, tmp_path, stalls):
     node, whole, dead = (machine(cluster, tmp_path / name) for name in "abc")
     keys, _ = store_some(cluster)
     dead.kill(), back_up(node)(), node.start()
-    assert hits(replica_of(cluster), keys) == node.stats().blocks + whole.stats().blocks
+    with stalls.watch() as call:
+        found = hits(replica_of(cluster), keys)
+    held = node.stats().blocks + whole.stats().blocks
+    assert found <= held
+    call.expect(found == held, (found, held))
     assert node.stats().blocks
 
 

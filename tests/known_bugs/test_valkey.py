@@ -148,11 +148,15 @@ def test_a_paused_machine_with_a_reader_and_one_of_three_servers_serves_nothing_
 
 
 @open_bug("K1363")
-def test_one_of_three_servers_whose_date_is_ahead_fails_no_offload(cluster, start, tmp_path):
+def test_one_of_three_servers_whose_date_is_ahead_fails_no_offload(
+    cluster, start, stalls, tmp_path
+):
     store = start(3)
     store[0].env["LD_PRELOAD"] = wrong_date(tmp_path, 5)
     restart(store[0])
     wait_until_well(store)
     replica = cluster.replica(ranks=1, store=store.url)
-    done = replica.run("offload", KEYS, [0] * len(KEYS), expire_s=600)
+    with stalls.watch() as call:
+        done = replica.run("offload", KEYS, [0] * len(KEYS), expire_s=600)
     promised(Reason.CLOCK not in done.reasons)
+    call.expect(all(done.ok), done)

@@ -83,7 +83,7 @@ def test_a_handover_may_exceed_the_share_but_leaves_room_for_new_blocks():
 
 
 def test_a_piece_that_is_held_up_adds_no_time_before_the_expiry():
-    """The date still hides it in time. A node of release 0.11 gives only its own clock's."""
+    """The date still hides it in time."""
     assert Keeping(10, date_s=500).to_wire(4).on_arrival(9) == Keeping(15, date_s=500)
     assert Amendment(expire_s=6, expires_s=10).on_arrival(9) == Keeping(15)
     assert Amendment(expire_s=6).on_arrival(9).expires_s == 15

@@ -5,6 +5,7 @@ import shutil
 import pytest
 from cluster import eventually
 from durable import durable_node, opened
+from open_bugs import open_bug, promised
 
 from kvpact.node.volume import directory
 from kvpact.node.volume.directory import BLOCKS
@@ -65,8 +66,7 @@ def stop_with_unequal_slices(cluster, stalls, data):
     node, _ = fill(cluster, stalls, data, [256, 768])
     node.end_expected = True
     node.process.terminate()
-    if node.process.wait(60):
-        pytest.fail("the node did not stop cleanly")
+    assert node.process.wait(60) == 0
 
 
 def test_blocks_that_a_node_cannot_check_outlast_a_reboot_after_a_clean_stop(
@@ -78,11 +78,10 @@ def test_blocks_that_a_node_cannot_check_outlast_a_reboot_after_a_clean_stop(
     assert blocks_in(data) == len(KEYS)
 
 
-@pytest.mark.xfail(reason="K1354", strict=True, raises=AssertionError)
+@open_bug("K1354")
 def test_they_outlast_a_copy_of_an_idle_node(cluster, stalls, data):
     stop_with_unequal_slices(cluster, stalls, data)
     with opened(data, CAPACITY_BYTES) as index:
-        if index.published.blocks != len(KEYS):
-            pytest.fail("a restart has lost them")
+        assert index.published.blocks == len(KEYS)
         copy = shutil.copytree(data, data.with_name("copy"))
-    assert blocks_in(copy) == len(KEYS)
+    promised(blocks_in(copy) == len(KEYS))

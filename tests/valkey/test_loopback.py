@@ -46,7 +46,7 @@ def test_a_router_needs_neither_a_secret_nor_keys(cluster, start_untrusted, stal
         done = replica.run("offload", replica.run("match", [b"a"]).keys, [0])
         with Catalog(url, replica.ranks[0].identity) as catalog:
             found = catalog.peek([b"a"], timeout_s=30)
-        call.expect(all(done.ok) and found.leading_hits == 1, (done, found))
+    call.expect(all(done.ok) and found.leading_hits == 1, (done, found))
 
 
 def test_a_courier_opens_the_store_with_its_replicas_keys(monkeypatch):

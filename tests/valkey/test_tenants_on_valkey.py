@@ -56,9 +56,11 @@ def test_an_erasure_takes_one_tenants_earlier_blocks(
     assert not hits(replica, new)
 
 
-def test_an_erasure_covers_the_offloads_of_earlier_requests_before_it_is_heard_of(cluster, start):
+def test_an_erasure_covers_the_offloads_of_earlier_requests_before_it_is_heard_of(
+    cluster, start, stalls
+):
     store = start()
-    check_erasure_covers_earlier_requests(cluster.replica(2, store=store.url), store.url)
+    check_erasure_covers_earlier_requests(cluster.replica(2, store=store.url), store.url, stalls)
 
 
 @pytest.mark.parametrize("has_snapshot", [False, True])
