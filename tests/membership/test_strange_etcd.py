@@ -94,12 +94,14 @@ def test_a_node_stays_out_of_a_namesake_at_a_members_address(store_alone, cluste
 
 @pytest.mark.etcd
 @pytest.mark.slow
-def test_a_ban_is_refused_if_the_addresses_lead_to_two_etcds(store_alone, tmp_path, capsys):
+def test_a_ban_is_refused_if_the_addresses_lead_to_two_etcds(store_alone, stalls, tmp_path, capsys):
     (tmp_path / "other").mkdir()
     with running_etcd(1, tmp_path / "other") as (stranger,):
         both = store_alone.url.replace("//", f"//{stranger.address},")
-        assert main(["retire", "g1", "--force", "--store", both]) != 0
-    assert "different etcds" in capsys.readouterr().err
+        with stalls.watch() as call:  # a member that is silent for a second is passed over
+            status = main(["retire", "g1", "--force", "--store", both])
+    said = capsys.readouterr().err
+    call.expect(status != 0 and "different etcds" in said, (status, said))
 
 
 def recent_nodes(etcd):

@@ -2,12 +2,17 @@
 
 from math import inf
 from random import Random
+from unittest.mock import Mock
 
 import pytest
+from msgspec import msgpack
 
 from kvpact.backends.store_date import UNLINKED_VOTE_S, StoreDate
 from kvpact.backends.witnesses import CALLING_S, FRESH_S, Witnesses
+from kvpact.node.serve.dates import Dates
 from kvpact.protocol.clocks import Clocks
+from kvpact.protocol.messages import ClockNews
+from kvpact.protocol.version import LEVEL
 from kvpact.timing import LATE_S, NODE_SILENCE_S, TICK_S
 
 HOUR_S, FIRST_S, TRIP_S = 3600, 1.8e9, 0.0002
@@ -150,6 +155,16 @@ def test_a_node_mends_the_guess_of_an_executor_that_has_stood_still_but_only_onc
         for node in nodes:
             own = store.dates.filter_for(node, store.dates.guess())
             assert round(own.date_s + max(store.now - own.timer_s, 0) - FIRST_S - store.now, 2) == 0
+
+
+def test_a_node_tells_its_executors_of_a_step_of_its_date_once():
+    timer, client = Mock(with_date=lambda: (FIRST_S, 0.0)), Mock(level=LEVEL)
+    dates = Dates(timer, b"a", Mock(), [client])
+    dates.turn()
+    timer.with_date = lambda: (FIRST_S + HOUR_S, 0.0)
+    dates.turn(), dates.turn()
+    sent = [msgpack.decode(call.args[0], type=ClockNews) for call in client.link.send.mock_calls]
+    assert sent == [ClockNews(Clocks(b"a", FIRST_S + HOUR_S, 0.0))]
 
 
 def test_an_old_vote_is_renewed_with_one_question():
