@@ -173,6 +173,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [Changed tests](changed-tests.md)
 - [Changed tests in 0.9](changed-tests-0.9.md)
 - [Changed tests of 0.12](changed-tests-0.12.md)
+- [Changed tests of 0.13](changed-tests-0.13.md)
 - [Checking the three rules of 0.12](checks-0.12.md)
 - [A newcomer's path through release 0.12](newcomers-path-0.12.md)
 - [Six bugs that were said to have no fix](unfixable-bugs-reviewed.md)

@@ -64,13 +64,13 @@ A read would go again with the later date, but a node repeats its answers to a c
 
 ## Where no rule can tell
 
-Each argument names two runs in which all programs see the same. Somebody else has yet to check them.
+Each argument names two runs in which all programs see the same. [An independent review](changed-tests-0.13.md#the-arguments-that-no-fix-exists) found that the first two hold, and the third only for two machines.
 
 **A lone machine's date (K1166).** In one run the machine is down for an hour, and its date goes on from the shutdown. In the other it is down for a second, and its date is right. Promise 2 wants a hit in the second.
-The report's fix was to withhold until the kernel says that the clock is synchronised. We read that flag here: unset, with a right date. So on such a machine every reboot would lose all expiring blocks, retained ones too, with no date wrong.
+One proposal was to withhold until the kernel says that the clock is synchronised. We read that flag here: unset, with a right date. So on such a machine every reboot would lose all expiring blocks, retained ones too, with no date wrong.
 That ends a case which promise 9 does not cover by breaking one that promise 2 does, and it leaves a paused lone machine as it is. It was not built.
 
-**One of two dates is ahead (K1198).** In one run the rank's date jumps a day ahead. In the other both machines stand still for a day, and only the rank's is then set right. The node's timer keeps step with the rank's uptime in both, so the report's fix, to go by the timer then, serves a day late in the second.
+**One of two dates is ahead (K1198).** In one run the rank's date jumps a day ahead. In the other both machines stand still for a day, and only the rank's is then set right. The node's timer keeps step with the rank's uptime in both, so the proposal, to go by the timer then, serves a day late in the second.
 A miss ends when the date is set, and a late hit cannot be taken back. A third machine ends the doubt.
 
 **The two exceptions in the promises (K1266).** Promise 9 lets dates that differ by under 1 s hide a block that much sooner. If two machines differ by 0.6 s, either may be right, and only the later date is never late. The alternative is to fail every expiring offload unless dates agree to within 0.5% of its life, which weakens promise 7 instead.

@@ -37,4 +37,4 @@ A reload ends with hits, its bytes lie in the pool, and one rank is paused befor
 Promises 5 and 8 can then hold only if the command does not succeed until rank 1 has reported, or is dead. The store cannot tell a paused machine from a dead one. So after any replica's machine had died with a read open, no ban could succeed until an operator gave up on it.
 Even that ends nothing: the rank can be paused one instruction after it has told the store that it has its result, and before its caller sees it. An expiry cannot wait at all.
 
-What does hold is that the nodes served those bytes before the ban succeeded, and that no call which all ranks make afterwards hits. Nobody else has checked this argument yet.
+What does hold is that the nodes served those bytes before the ban succeeded, and that no call which all ranks make afterwards hits. [An independent review](changed-tests-0.13.md#the-arguments-that-no-fix-exists) agrees.

@@ -2,7 +2,7 @@
 
 State: Fixed
 
-**Found by** the author of a test of the fixes, as a lead. No release has it.
+**Found by** an independent test of the fixes, which suspected it. No release has it.
 
 **Cause.** A round ended after 1 s, whatever its witnesses were doing.
 
