@@ -22,6 +22,7 @@ One entry for each design decision: the problem, the options with their numbers,
 - [A timer goes on from the latest note](timer-notes.md)
 - [Bans that a node got under another list](foreign-bans.md)
 - [The state of release 0.12](state-0.12.md)
+- [The state of release 0.13](state-0.13.md)
 - [Where the time goes](where-the-time-goes.md)
 
 ## Ranks and their executor

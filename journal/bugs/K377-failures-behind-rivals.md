@@ -28,3 +28,5 @@ Left to try: pass a waiter's remaining patience on to its rival. [K526](K526-riv
 **Test.** `tests/known_bugs/test_by_design.py`, expected to fail. It stages one such chain. An offload waits a second for
 the claim of a replica whose rank is late. On its next node it meets a healthy rival's complete write. That rival has only
 begun to wait for another such claim, so the offload's patience ends first. The case fails in 199 seeds of 200.
+
+Seed 23648 failed so again at 098d435e, on four nodes of 30 blocks, after 1.8 s of waiting behind several rivals. It passed again two commits later, which only shifted its story.

@@ -1,6 +1,6 @@
 # K964: a node that is refused memory hangs, and keeps its port
 
-State: Fixed
+State: Open again. An independent test of 0.12 saw the hang in two of five runs, despite the fix below
 
 Under `ulimit -v` or strict overcommit, a node's loop stopped for good, with no word in its log. No supervisor restarts such a process.
 

@@ -1,6 +1,7 @@
 # Bugs
 
-Next free id: K1153. Ids from K976 up that are not listed here are unused, or belonged to [code that is lost](../lost-designs.md). [The state of 0.12](../state-0.12.md) says what it fixed.
+Next free id: K1385. [The state of 0.13](../state-0.13.md) says what that release has fixed. The [known issues with no test](../../docs/known-issues.md#with-no-test-yet) have no file yet, nor have K1189, K1208 and K1304.
+Other ids from K976 up that are not listed here are unused, or belonged to [code that is lost](../lost-designs.md).
 
 K947 to K949 are the losses that [K918](../../docs/known-issues.md)'s undone fix caused, and have no files.
 
@@ -701,7 +702,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K961](K961-tenants-hits-count-matches.md) | Fixed | A tenant's hits count matches, and leave out reloads from a drive |
 | [K962](K962-expired-bytes-stay.md) | Fixed | An expired block's bytes stay on an idle drive for good |
 | [K963](K963-plain-keys-after-a-switch.md) | Fixed | After a switch, plain keys are stored under the new weights |
-| [K964](K964-node-hangs-when-memory-is-refused.md) | Fixed | A node that is refused memory hangs, and keeps its port |
+| [K964](K964-node-hangs-when-memory-is-refused.md) | Open again | A node that is refused memory hangs, and keeps its port |
 | [K965](K965-one-round-trip-for-all-paths.md) | Fixed | A node judges all paths by its nearest one |
 | [K966](K966-inbound-loss.md) | Open | A node that is broken only inbound stays in use |
 | [K967](K967-absent-node-idles-its-group.md) | Fixed | One absent node idles three healthy ones |
