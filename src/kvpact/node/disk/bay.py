@@ -139,6 +139,7 @@ class Bay:
         self.is_indexed = False
         self.is_readable = False  # it changes only in `turn`, so one answer sees one state
         self.returns = 0  # how often its blocks have appeared, at the start or after it was lost
+        self.is_rewriting = False  # a region in place, whose blocks are not listed meanwhile
         self.ring = Ring(label)
         self.packed: set[Region] = set()  # that the ring passes over, as `carrying.py` decides
         self.unsaved: dict[Record, None] = {}  # of the node's log
@@ -205,7 +206,8 @@ class Bay:
     def may_hide_blocks(self) -> bool:
         """Whether it may have sound blocks that cannot be read now. Bad sectors do not count."""
         has_unread = self._retries.due_s < inf and not self._retries.is_lasting
-        return has_unread or not self.is_indexed or (self.index.blocks > 0 and not self.is_readable)
+        is_unlisted = self.is_rewriting or not self.is_indexed
+        return has_unread or is_unlisted or (self.index.blocks > 0 and not self.is_readable)
 
     @property
     def takes_blocks(self) -> bool:
@@ -309,6 +311,8 @@ class Bay:
                 self._applying = None
         if not self.is_writing:
             self.index.beginnings.coming.clear()
+            self.index.relisted += self.is_rewriting
+            self.is_rewriting = False
         while self._late_pairs and not self.is_writing:
             write, keeping = self._late_pairs.popitem()
             if keeping.pair:

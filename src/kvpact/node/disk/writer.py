@@ -29,7 +29,7 @@ from kvpact.node.disk.carrying import BATCH_NOTES, Carried, Carrying
 from kvpact.node.disk.compaction import Compaction
 from kvpact.node.disk.drive import Block
 from kvpact.node.disk.gains import Gains
-from kvpact.node.disk.layout import Entry
+from kvpact.node.disk.layout import GIVEN_AWAY, Entry
 from kvpact.node.disk.merit import (
     HANDED_MERIT,
     LEAST_MERIT,
@@ -353,7 +353,7 @@ class Writer:
         """With a drive that is free. False if there is nothing to do."""
         notes, precedence = line.bay.index.notes, line.precedence
         precedence.end(now)
-        self._note_departures(line)
+        self._note_departures(line, may_evict=False)
         if notes:
             line.commit_s = min(line.commit_s, now if len(notes) >= BATCH_NOTES else now + COMMIT_S)
         if is_ending and line.commit_s < inf and not line.has_offers:
@@ -368,12 +368,12 @@ class Writer:
         precedence.begin(now, is_background, do_replicas_wait)
         return True
 
-    def _note_departures(self, line: _Line) -> None:
+    def _note_departures(self, line: _Line, may_evict: bool) -> None:
         """A move evicts nothing, not for these notes either. So on a full drive they wait until
         the replicas' blocks take the ring further."""
         index, ring = line.bay.index, line.bay.ring
         if (count := min(len(index.departures), BATCH_NOTES - len(index.notes))) > 0:
-            if not (any(line.queues) or line.compaction.is_on):
+            if not (may_evict or line.compaction.is_on):
                 fitting = ring.rest_bytes // ring.note_bytes - len(index.notes) - SPARE_NOTES
                 is_way_free = not ring.within(count * ring.note_bytes, lambda _: False)
                 count = count if is_way_free else min(count, fitting)
@@ -405,6 +405,7 @@ class Writer:
             size_bytes = sum([entry.footprint for entries in carried.values() for entry in entries])
             line.spending.take(size_bytes, RETAINED_MERIT)
             self._send(line, carried, _Batch(), now, may_commit=not line.carrying.is_in_place)
+            line.bay.is_rewriting = line.carrying.is_in_place
         return bool(carried)
 
     def _write(self, line: _Line, queues: list[deque[_Offer]], now: float) -> None:
@@ -420,10 +421,15 @@ class Writer:
         if batch.blocks or now >= line.commit_s:
             # While other carrying is behind, marked blocks would take the room that it needs.
             may_evict = not (line.compaction.is_on or line.carrying.is_behind)
-            has_new = bool(batch.blocks or line.bay.index.notes)
-            line.may_need_carrying |= has_new
+            notes = line.bay.index.notes.values()
+            line.may_need_carrying |= bool(batch.blocks or notes)
+            # Carrying evicts the blocks that have no mark, which no departure is a reason for.
+            has_new = bool(batch.blocks) or any(note.identity != GIVEN_AWAY for note in notes)
+            has_replicas_blocks = bool(batch.blocks) and queues is line.queues
             old = self._carried(line, batch.size_bytes) if has_new and may_evict else {}
             self._send(line, old, batch, now)
+            if has_replicas_blocks:
+                self._note_departures(line, may_evict=True)
         elif batch.parts:  # the drives have them already
             self._written(line, batch, None)
 
