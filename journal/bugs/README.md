@@ -836,3 +836,6 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1333](K1333-new-writes-of-a-retired-generation.md) | Open | A restored node stores and serves new blocks of a retired generation |
 | [K1335](K1335-parts-of-a-quota-in-a-large-store.md) | Open | In a large store in racks, nodes keep more than their parts of a quota of pairs |
 | [K1332](K1332-dropped-record-shortens-the-wait.md) | Fixed | A node is declared dead early after etcd has dropped all records |
+| [K1370](K1370-drain-leaves-rewritten-blocks.md) | Fixed | A drain succeeds, and leaves the blocks that its drive is rewriting |
+| [K1371](K1371-blocks-miss-while-rewritten.md) | Open | Blocks miss while a move has their part of a drive rewritten |
+| [K1372](K1372-notes-of-departures-evict.md) | Fixed | A join evicts from a full drive that gets no new blocks |
