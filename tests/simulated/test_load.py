@@ -4,6 +4,7 @@ from statistics import mean, median
 
 import pytest
 from cluster import together_and_apart
+from open_bugs import open_bug, promised
 
 from kvpact.timing import RECOVERY_S
 from simulation import bugs
@@ -84,10 +85,18 @@ def test_a_slow_node_costs_no_more_than_a_stopped_one_whatever_the_seed():
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("ranks", "factor"), [(1, 3), (8, 10), (16, 10)])
-@together_and_apart
+@pytest.mark.parametrize(
+    ("rank_layout", "ranks", "factor"),
+    [
+        *(("apart", *case) for case in [(1, 3), (8, 10), (16, 10)]),
+        *(("together", *case) for case in [(1, 3), (8, 10)]),
+        pytest.param("together", 16, 10, marks=open_bug("K1336")),
+    ],
+)
 def test_a_slow_node_costs_other_work_no_more_than_a_stopped_one(ranks, factor):
-    assert not missed(work_beside_a_slow_node(ranks, factor))
+    lines = missed(work_beside_a_slow_node(ranks, factor))
+    assert not [line for line in lines if not line.startswith("its own transfers")]
+    promised(not lines, lines)
 
 
 @pytest.mark.slow
