@@ -73,6 +73,23 @@ def test_another_etcd_gets_no_write_unless_it_has_replaced_ours(ids, has_store, 
     assert written_to or OWN not in ids
 
 
+def test_a_name_counts_for_the_only_etcd_that_it_leads_to(monkeypatch):
+    """K1380. So `localhost` does, of whose two addresses etcd listens on one."""
+    look_up = socket.getaddrinfo
+
+    def with_two_addresses(host, *more, **named):
+        hosts = ["127.0.0.1", "127.0.0.2"] if host == "etcd.test" else [host]
+        return [found for each in hosts for found in look_up(each, *more, **named)]
+
+    monkeypatch.setattr(socket, "getaddrinfo", with_two_addresses)
+    with members([OTHER], written_to := []) as location:
+        port = location.endpoints[0].rpartition(":")[2]
+        client = Client(parse_location(f"etcd://etcd.test:{port}/s"), OWN, lambda _: False)
+        with contextlib.suppress(EtcdError):
+            client.call("kv/txn", WRITE, Transacted)
+    assert written_to == [OTHER]
+
+
 @pytest.mark.etcd
 @pytest.mark.slow
 def test_a_node_stays_out_of_a_namesake_at_a_members_address(store_alone, cluster, tmp_path):

@@ -12,7 +12,7 @@ import ssl
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from math import inf
 from typing import Any, Protocol, TypeVar
 
@@ -227,16 +227,18 @@ class Client:
         return member[1], started[1]
 
     def ask_cluster_ids(self) -> list[int]:
-        """At each address of each endpoint; 0 where no etcd answers."""
-        ids = []
-        for member in [each for endpoint in self._endpoints for each in endpoint.members()]:
-            asker = self.copy()
-            asker._endpoints = [member]
-            ids.append(0)
-            with suppress(EtcdError), asker._member():
-                ids[-1] = asker._ask_cluster_id()
-            asker.close()
+        """At each address that answers, and a 0 for each endpoint at which none does."""
+        ids: list[int] = []
+        for endpoint in self._endpoints:
+            ids += [*filter(None, map(self._cluster_id_at, endpoint.members()))] or [0]
         return ids
+
+    def _cluster_id_at(self, member: _Endpoint) -> int:
+        asker = self.copy()
+        asker._endpoints = [member]
+        with closing(asker), suppress(EtcdError), asker._member():
+            return asker._ask_cluster_id()
+        return 0
 
     def move_on(self) -> None:
         """The next call goes to another member."""
