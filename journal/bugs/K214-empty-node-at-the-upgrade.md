@@ -16,3 +16,6 @@ writes before, so the default stays a miss.
 
 **How it ended.** There is no roll call. The first upgraded node takes the old map over, whoever is missing: see [a map of volumes](../volumes-in-a-map.md). The tests named above went with the
 leases. Its test is now `test_directories_that_come_one_by_one_take_their_old_ranges` in `tests/membership/test_upgrade.py`.
+
+Since [K1297](K1297-backup-of-0.10-serves-erased-blocks.md), the others withhold their blocks until a dead node is back or given up on, since their files may be a backup.
+`tests/migrations/test_released_nodes.py` used to ask for hits meanwhile. It now asks for none, for `kvpact status` to name the node, and for those hits after `kvpact drain --gone`.

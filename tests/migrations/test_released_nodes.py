@@ -38,6 +38,8 @@ from released_nodes import (
 from xxhash import xxh3_64_intdigest
 
 from kvpact import Reason
+from kvpact.cli import main
+from kvpact.cli.survey import IS_AWAITED
 from kvpact.cluster.etcd.location import parse_location
 from kvpact.cluster.operator.admin import Admin
 from kvpact.keys.identity import digest
@@ -170,18 +172,37 @@ def test_it_opens_whole_in_new_containers_under_new_addresses(unpack, cluster, r
 
 @pytest.mark.slow
 @pytest.mark.etcd
-@pytest.mark.parametrize("third", ["is empty", "is dead"])
+@pytest.mark.parametrize("third", ["is empty", "is dead", "is given up on"])
 @pytest.mark.parametrize("release", ["d101ca9", "3996df4", "a72ce54"])
 def test_a_node_that_misses_the_upgrade_costs_only_its_own_blocks_until_it_is_back(
-    unpack, cluster, release, third
+    unpack, cluster, release, third, capsys
 ):
-    """K214."""
+    """K214. These files may be a backup, so a dead node may know of a ban: see K1297."""
+
+    def run(*words):
+        capsys.readouterr()
+        return main([*words, "--store", STORES["etcd"]])
+
+    def reasons():
+        return set(replica.run("lookup", PLAIN).reasons)
+
     old = unpack(release, "etcd")
     old.directories[2].rename(kept := old.folder / "kept")
     old.start(NODES if third == "is empty" else NODES[:2])
     with old.replica(LAYOUTS[0]) as replica:
-        eventually(lambda: set(replica.run("lookup", PLAIN).reasons) == {None, Reason.ABSENT}, 30)
-        assert sum(replica.reloaded(PLAIN, PLAIN)) > len(PLAIN) / 3
+        if third != "is empty":
+            eventually(lambda: reasons() == {Reason.ABSENT}, 30)
+            assert replica.reloaded(PLAIN, PLAIN) == NO_PLAIN
+            assert run("status", "--interval", "0.05", "--json") == 1
+            nodes = json.loads(capsys.readouterr().out)["nodes"]
+            assert [n["address"] for n in nodes if IS_AWAITED in (n["cause"] or "")] == NODES[2:]
+        if third == "is given up on":
+            assert run("drain", "--gone", NODES[2]) == 0
+        if third != "is dead":
+            eventually(lambda: reasons() == {None, Reason.ABSENT}, 30)
+            assert sum(replica.reloaded(PLAIN, PLAIN)) > len(PLAIN) / 3
+    if third == "is given up on":
+        assert run("drain", "--undo", NODES[2]) == 0
     cluster.add_node(CAPACITY, "--data-dir", kept, *flags_of("etcd", 2)).start()
     old.admin().wait_even(len(cluster.nodes), 30)
     old.assert_holds()
