@@ -737,6 +737,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1352](K1352-no-log-is-ever-whole.md) | Open | With a node that has always been away, no log is ever whole |
 | [K1353](K1353-earlier-seal-vouches.md) | Fixed | An earlier seal stays in memory, and vouches for a snapshot |
 | [K1355](K1355-first-start-counts-as-a-reboot.md) | Fixed | With one dead node, a roll from 0.12 with no replica connected hides all blocks |
+| [K1390](K1390-ready-before-all-are-vouched-for.md) | Fixed | A replica is ready while nodes still withhold their blocks |
 | [K1169](K1169-going-back-serves-expired-blocks.md) | Gone with 0.11 | Expired blocks hit again on a node that goes back to 0.11 |
 | [K1174](K1174-rendered-uuid.md) | Fixed | Behind vLLM's render server, a reused `uuid` gave the earlier image's answer on every server |
 | [K1175](K1175-uuid-with-several-api-processes.md) | Fixed | With two API processes, a `uuid` named the earlier image |

@@ -261,3 +261,25 @@ def test_a_log_is_read_again_once_its_node_has_saved_a_ban():
     assert vouching.wanted() == ["c"]
     exchange.hear([retirement(b"g" * 16)], "b", bool)
     assert vouching.wanted() == ["b", "c"]
+
+
+def test_a_late_node_is_not_ready_before_those_that_awaited_it_are_vouched_for():
+    """K1390. `wait_ready` returns once the last link is informed."""
+    now_s, empty = [0.0], Log()
+    others = {"a": {"b": 0.3}, "b": {"a": NODE_SILENCE_S}}
+    vouching = Vouching(lambda: "ab", bool)
+    exchange = LogExchange(None, lambda: now_s[0], Mock(), others.get, vouching, Random(0))
+    a, b = (Mock(Vouchee, log_sum=empty.sum, whole_since_s=9.0, read_log=Mock()) for _ in "ab")
+
+    def answer(client):
+        client.read_log.call_args.args[-1](LogPage(0, empty.sum, 0, b"", whole_since_s=9.0))
+
+    exchange.compare("a", a, Mock())
+    now_s[0] = 0.5
+    exchange.tick()
+    assert exchange.is_informed("a") and not a.vouch.called
+    exchange.compare("b", b, Mock())
+    answer(a)
+    assert not exchange.is_informed("b")
+    answer(b)
+    assert exchange.is_informed("b") and a.vouch.called and b.vouch.called

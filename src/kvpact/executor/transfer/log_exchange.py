@@ -108,7 +108,9 @@ class LogExchange:
         if node in self._clients:
             return
         self._clients[node] = client
-        if client.log_sum == self.log.sum:
+        # Links that have stopped waiting for this log may still need it, to be vouched for.
+        is_overdue = self._vouching.is_needed and not self.is_awaited(node)
+        if client.log_sum == self.log.sum and not is_overdue:
             self._read[node] = len(self.log.entries)
         until_s = {other: self._now() + wait_s for other, wait_s in self._call_others(node).items()}
         self._waits[node] = wait = _Wait(next(self._serials), until_s, then)
