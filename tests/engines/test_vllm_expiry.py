@@ -1,5 +1,7 @@
 """An expiry applies to the blocks that a request stores, and its answer tells of older ones."""
 
+import itertools
+import time
 from unittest import mock
 
 import numpy as np
@@ -190,9 +192,9 @@ def test_a_servers_own_expiry_is_told_too_if_the_store_has_not_said(start):
         assert error_of(start(expire_s=600), PROMPT) == ENDS_UNKNOWN
 
 
-def test_outputs_that_were_held_back_come_whole_and_in_order(start):
-    engine, outputs = start(overlap=True), []
-    update = engine.scheduler.update_from_output
+def watch_outputs(engine):
+    """The list that gets all that the engine sends from now on."""
+    outputs, update = [], engine.scheduler.update_from_output
 
     def watched(*arguments):
         by_client = update(*arguments)
@@ -200,9 +202,55 @@ def test_outputs_that_were_held_back_come_whole_and_in_order(start):
         return by_client
 
     engine.scheduler.update_from_output = watched
+    return outputs
+
+
+def test_outputs_that_were_held_back_come_whole_and_in_order(start):
+    outputs = watch_outputs(engine := start(overlap=True))
     engine.generate(PROMPT, new_tokens=40, arguments=SOON)
     assert [each.finished for each in outputs] == [False] * 39 + [True]
     assert outputs[0].prefill_stats and not engine.planner._answers._by_request
+
+
+@pytest.mark.skipif(hasattr(EngineCoreOutputs, "packed_logprobs"), reason="that table is a copy")
+def test_a_held_output_keeps_its_log_probabilities_when_their_memory_is_reused(start):
+    outputs = watch_outputs(engine := start())
+    ids, make_output = np.array([[SAMPLED, 3]]), engine._output
+    table = LogprobsLists(ids, -ids.astype(np.float32), np.array([1]))
+
+    def with_table(*arguments):
+        (output := make_output(*arguments)).logprobs = table
+        return output
+
+    engine._output = with_table
+    request = engine.add(PROMPT, sampling=SamplingParams(max_tokens=1, logprobs=1, extra_args=SOON))
+    engine.run(until=request.is_finished)
+    assert not outputs
+    ids.fill(-1)  # as when a worker's later message takes its place
+    engine.run()
+    assert [each.new_logprobs.logprob_token_ids.tolist() for each in outputs] == [[[SAMPLED, 3]]]
+
+
+def test_the_store_gets_its_time_although_a_long_step_delays_the_question(start):
+    engine = start()
+    with without_slots(engine):
+        engine.run(until=(request := engine.add(PROMPT, arguments=SOON)).is_finished)
+        (answer,) = engine.planner._answers._waiting
+        answer.ask_at = answer.due_at = time.monotonic()  # as after such a step
+        engine.run(until=lambda: not engine.planner._answers.are_waiting())
+    assert told(engine, request) is None
+
+
+def test_a_held_output_does_not_reach_a_later_request_with_the_same_id(start):
+    outputs = watch_outputs(engine := start())
+    engine._ids = itertools.repeat(0)  # as with VLLM_DISABLE_REQUEST_ID_RANDOMIZATION
+    with without_slots(engine):
+        engine.run(until=engine.add(PROMPT, arguments=SOON).is_finished)
+        engine.step()  # vLLM tells its workers of the end
+        assert not outputs  # and its client gives up
+        engine.add([1, 2, 3], new_tokens=2)
+    engine.run()
+    assert [each.finished for each in outputs] == [False, True]
 
 
 @pytest.mark.skipif(not hasattr(EngineCoreOutputs, "packed_logprobs"), reason="they are in outputs")

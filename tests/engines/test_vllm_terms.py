@@ -88,6 +88,22 @@ def test_a_request_that_runs_across_an_erasure_stores_nothing_more(start, store,
     assert (request.num_output_tokens, store.stats().blocks) == (1, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K1377")
+def test_a_beam_search_that_runs_across_an_erasure_stores_nothing_more(start, store, erase):
+    def search():
+        """vLLM makes a request of each token."""
+        engine.generate(PROMPT)
+        assert store.stats().blocks == 20
+        erase("acme")
+        engine.generate(OTHER)  # by whose end the executors have heard of it
+        engine.generate([*PROMPT, 1])
+
+    engine = start()
+    during_visit({"vllm_xargs": ACME}, search)
+    if start().generate(PROMPT, arguments=ACME):
+        pytest.fail("the prompt was stored again")
+
+
 @pytest.fixture(params=["the engine", "a request", "a request that hits"])
 def store_with(request, start):
     """Stores PROMPT with some terms, and OTHER without."""

@@ -22,7 +22,7 @@ from kvpact.adapters.terms import OUTLASTED
 from kvpact.adapters.vllm.chains import Chain, Chains
 from kvpact.adapters.vllm.layout import ChainLayout
 from kvpact.adapters.vllm.offloads import OffloadPlanner
-from kvpact.adapters.vllm.outputs import Output, outputs_of, replace_outputs
+from kvpact.adapters.vllm.outputs import Output, detached, outputs_of, replace_outputs
 from kvpact.adapters.vllm.pace import Pace
 
 ENDS_UNKNOWN = "the store has not said whether older blocks of this prompt outlast its expire_s"
@@ -68,7 +68,10 @@ class Answers:
         return bool(self._waiting)
 
     def arrive(self, request: Request, mistake: str, *, has_expiry: bool) -> None:
+        """Outputs go by their id alone, so any that are still held under this one are dropped."""
         self._by_request.pop(request.request_id, None)
+        for earlier in [it for it in self._waiting if it.request.request_id == request.request_id]:
+            del self._waiting[earlier]
         if mistake or has_expiry:
             self._by_request[request.request_id] = _Answer(request, mistake, has_expiry)
 
@@ -86,7 +89,7 @@ class Answers:
             if held := {at: by for at, each in enumerate(batch.outputs) if (by := self._see(each))}:
                 outputs = outputs_of(batch)
                 for at, answer in held.items():
-                    answer.held.append(outputs[at])
+                    answer.held.append(detached(outputs[at]))
                 replace_outputs(batch, [each for at, each in enumerate(outputs) if at not in held])
         for client, outputs in self._take_ready().items():
             batch = by_client.setdefault(client, EngineCoreOutputs())
@@ -139,10 +142,13 @@ class Answers:
         # Blocks that end later are ahead of its own, so what the store says now is not the end.
         is_in_doubt = is_storing and self._offloads.has_lasting_rival(chain)
         hear = partial(self._hear, answer, answer.questions, is_in_doubt)
-        deadline_s = self._deadline_s(answer)
+        deadline_s, unasked_due_at = self._deadline_s(answer), answer.due_at
+        # From now, however long the last step took. First, since the word may come at once.
+        answer.due_at = time.monotonic() + deadline_s + ANSWER_S
         if self._chains.check_ends(chain, self._blocks(answer), deadline_s, hear):
             answer.ask_at = math.inf
-            answer.due_at = min(answer.due_at, time.monotonic() + deadline_s + ANSWER_S)
+        else:
+            answer.due_at = unasked_due_at
 
     def _hear(self, answer: _Answer, question: int, is_in_doubt: bool, word: bool | None) -> None:
         if word:

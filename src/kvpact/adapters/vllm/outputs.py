@@ -3,12 +3,15 @@
 Releases after 0.31 keep a batch's log-probabilities in one table, by the outputs' positions.
 """
 
+from copy import deepcopy
 from itertools import accumulate
 from typing import Any, NamedTuple
 
 import numpy as np
 from vllm.v1.engine import EngineCoreOutputs
 from vllm.v1.outputs import LogprobsLists
+
+_ARRAYS = "new_logprobs", "new_sampling_mask", "routed_experts"  # an output's, in some release
 
 
 class Output(NamedTuple):
@@ -19,6 +22,14 @@ class Output(NamedTuple):
 def outputs_of(batch: EngineCoreOutputs) -> list[Output]:
     table = getattr(batch, "packed_logprobs", None)
     return [Output(own, table and table.slice_request(at)) for at, own in enumerate(batch.outputs)]
+
+
+def detached(output: Output) -> Output:
+    """In vLLM 0.31, a large array lies in the memory through which workers send later messages."""
+    for name in _ARRAYS:
+        if (arrays := getattr(output.own, name, None)) is not None:
+            setattr(output.own, name, deepcopy(arrays))
+    return output
 
 
 def replace_outputs(batch: EngineCoreOutputs, outputs: list[Output]) -> None:
