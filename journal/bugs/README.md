@@ -840,3 +840,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1370](K1370-drain-leaves-rewritten-blocks.md) | Fixed | A drain succeeds, and leaves the blocks that its drive is rewriting |
 | [K1371](K1371-blocks-miss-while-rewritten.md) | Open | Blocks miss while a move has their part of a drive rewritten |
 | [K1372](K1372-notes-of-departures-evict.md) | Fixed | A join evicts from a full drive that gets no new blocks |
+| [K1375](K1375-held-output-in-reused-memory.md) | Fixed | A held output's log-probabilities are overwritten, and the server stops |
+| [K1376](K1376-long-step-blames-the-store.md) | Fixed | After a long step, an answer says that the store has not told of its expiry |
+| [K1377](K1377-request-dated-by-the-scheduler.md) | Open | A request that reaches the scheduler after an erasure stores its prompt, though it came before |
+| [K1378](K1378-held-output-reaches-another-request.md) | Fixed | A held output reaches a later request that has the same id |
