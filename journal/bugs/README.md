@@ -836,6 +836,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1331](K1331-slow-after-a-shortage.md) | Open | A node is taken for slow when a shortage of cores ends |
 | [K1333](K1333-new-writes-of-a-retired-generation.md) | Open | A restored node stores and serves new blocks of a retired generation |
 | [K1335](K1335-parts-of-a-quota-in-a-large-store.md) | Open | In a large store in racks, nodes keep more than their parts of a quota of pairs |
+| [K1336](K1336-long-transfers-on-a-slow-node.md) | Open | Transfers on a slow node take longer than its queue explains |
 | [K1332](K1332-dropped-record-shortens-the-wait.md) | Fixed | A node is declared dead early after etcd has dropped all records |
 | [K1370](K1370-drain-leaves-rewritten-blocks.md) | Fixed | A drain succeeds, and leaves the blocks that its drive is rewriting |
 | [K1371](K1371-blocks-miss-while-rewritten.md) | Open | Blocks miss while a move has their part of a drive rewritten |
