@@ -845,3 +845,7 @@ Two bugs have no id: [damage at the reader](damage-at-the-reader.md), and [a ful
 | [K1376](K1376-long-step-blames-the-store.md) | Fixed | After a long step, an answer says that the store has not told of its expiry |
 | [K1377](K1377-request-dated-by-the-scheduler.md) | Open | A request that reaches the scheduler after an erasure stores its prompt, though it came before |
 | [K1378](K1378-held-output-reaches-another-request.md) | Fixed | A held output reaches a later request that has the same id |
+| [K1380](K1380-new-etcd-behind-a-name-is-refused.md) | Fixed | Nodes refuse a new etcd behind a name with a silent address |
+| [K1381](K1381-nodes-stay-with-a-strange-etcd.md) | Open | Nodes that have followed a strange etcd never return to their own |
+| [K1382](K1382-erase-passes-over-an-only-drive.md) | Open | `erase` passes over a listed node's only drive, if that is left out |
+| [K1383](K1383-replaced-drive-is-taken-for-unmounted.md) | Open | A new drive behind a bind mount can be taken for one that is not mounted |
