@@ -12,7 +12,7 @@ and whether a new test can fail by chance. It is a reading of the diffs; only wh
 | An expiring block that misses, or fails as `clock`, for lack of witnesses | A new excuse | Allowed, since [the rule has changed](fresh-dates.md). **It is wider than that rule:** a fault of the caller's own rank that lasts over 0.3 s counts as the loss of all nodes, until 10 s after it. At first any fault did |
 | An offload with no expiry that fails as `clock` | A new excuse, if any of its blocks ever has an expiring write | **Looser than 0.12's promise 7, and not necessary:** the offload could store the block anew. It is now listed as K1311. The excuse stays |
 | A miss on a node that withholds | A new excuse. Simulated nodes had no seals before, and never withheld | At first any second fault was enough. Now one must touch the reader's ranks, or leave no whole log in reach. **That is still looser than promise 2,** by the open bugs K1200 and K1352. In a large or hasty store it also excuses any miss in the second before the node is vouched for |
-| How long a retention may last | Each restore may add the whole run's length, since the timer goes on from the backup's note | Wider than needed where the boot is the same. It excuses no miss and no late hit |
+| How long a retention may last | Each restore may add the whole run's length, since the timer goes on from the backup's note | Wider than needed where the boot is the same. It can excuse a full node, but no miss and no late hit |
 | Recovery, in a store of over 16 nodes | A probe has a block for each node, or is aimed at one that is still awaited | As strict: every node must store one within the same 10 s |
 | The new scenario `restores` | It makes no offloads under the retired generation | **Narrowed to pass,** which its comment says. The bug that they show is listed as K1333, with a test |
 | Three planted bugs of the store date | They also switch the witnesses off | As strict. A wrong guess alone now breaks nothing |
@@ -43,6 +43,7 @@ It is stricter in one: a stall just before a call excuses nothing, though a node
 | More memory earns nothing | It asserted before the node had weighed itself. It now waits for that, and so judges more |
 | Media names, on mocks | Moved to vLLM's real classes, with more cases |
 | Two releases share an engine's blocks | Same assertions. The test now makes vLLM's record fit the files that our install edits, so it shows this for unedited installs only |
+| A dead node that misses the upgrade from an early release costs only its own blocks | **Weaker, as the rule is.** It pinned K1297: such files may be a backup. All blocks must now miss, `kvpact status` must name the node, and all must hit once it is back. The old assertions hold once it is given up on |
 | K1, K16, K27, K31, K36, K164, K181, K470, K606, K709 | Stricter: only the promised line counts as the bug. K1's first test now has both ranks call at once, and still shows it |
 | Runs under real load | **Looser:** a `kvpact bench` that crashes with no output is now skipped, where it failed |
 | K932 | Its expected failure passes, and also requires that the node is used once it is upgraded |
@@ -53,12 +54,13 @@ It is stricter in one: a stall just before a call excuses nothing, though a node
 |---|---|
 | One whole log is enough though a node has never run | **A regression,** listed as K1352. A test with a dead node has its place, which is less |
 | A rank that is short of descriptors blames no node | Listed as K1330. It is **probably a regression,** since ranks of 0.12 sought logs only for nodes that withheld. The case that passes now waits 30 s first |
+| A slow node beside 16 ranks on one machine | Listed as K1336, for that node's own transfers only. Its seed was drawn anew, and 4 of 10 seeds failed before that too. The other limits still hold |
 | Seed 9 of `nuisance` | It showed K1332, which is fixed. The seed passes again |
 | K953, which was a strict expected failure | **Looser.** Its seed draws another run, so no test shows that bug |
 
 ## Failures by chance
 
-No new test asserts nothing. These made a call once, outside the fixture, and now use it: an offload's age, K1363, a ban among two etcds, and those of restored machines. The router's test asked the fixture
+No new test asserts nothing. These made a call once, outside the fixture, and now use it: an offload's age, K1363, two of a strange etcd, and those of restored machines. The router's test asked the fixture
 before its call had ended, which would have raised after any stall. K1354's took a failed scene for its bug.
 
 Prompts that are made as older tests make them still offload once, and so do the engines' rigs. `kvpact status` and the bans of a few new tests are run once too.

@@ -73,7 +73,7 @@ def test_another_etcd_gets_no_write_unless_it_has_replaced_ours(ids, has_store, 
     assert written_to or OWN not in ids
 
 
-def test_a_name_counts_for_the_only_etcd_that_it_leads_to(monkeypatch):
+def test_a_name_counts_for_the_only_etcd_that_it_leads_to(monkeypatch, stalls):
     """K1380. So `localhost` does, of whose two addresses etcd listens on one."""
     look_up = socket.getaddrinfo
 
@@ -85,9 +85,9 @@ def test_a_name_counts_for_the_only_etcd_that_it_leads_to(monkeypatch):
     with members([OTHER], written_to := []) as location:
         port = location.endpoints[0].rpartition(":")[2]
         client = Client(parse_location(f"etcd://etcd.test:{port}/s"), OWN, lambda _: False)
-        with contextlib.suppress(EtcdError):
+        with stalls.watch() as call, contextlib.suppress(EtcdError):
             client.call("kv/txn", WRITE, Transacted)
-    assert written_to == [OTHER]
+    call.expect(written_to == [OTHER], written_to)
 
 
 @pytest.mark.etcd
