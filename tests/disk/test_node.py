@@ -151,7 +151,7 @@ def test_with_the_default_budget_blocks_outlast_a_kill_and_the_file_never_grows(
     Stored(replica, 64, node)
     assert blocks.hits(replica) == 256
     assert {path.name: path.stat().st_size for path in root.iterdir()} == sizes
-    assert len(sizes) == 9 and sizes[NAME] == 16 << 20
+    assert len(sizes) == 11 and sizes[NAME] == 16 << 20
 
 
 def test_damage_to_the_file_costs_only_the_blocks_that_it_touches(cluster):
