@@ -37,3 +37,5 @@ K27 and K31 became strict. K31's tests now submit for a second of CPU, in which 
 The runs under real load (K18, K25, K30, K35, K36, K37, K39, K208, K320, K405), K15's random eviction and K606's paused executor show their bugs only
 by chance. The simulated runs of K29 and K39 repeat exactly, but any change of the code draws them anew, and their margins are thin: 2.06 and 2.07 s against 2,
 and a load of 1.20 against 1.1 in one of two runs.
+
+K31's tests were strict for an hour. They passed 21 crowded runs and one whole CI, and in the second whole CI one form never lost its core in a second of submits. When the kernel takes a core away is chance, so they are not strict.

@@ -1,6 +1,6 @@
 # Bugs
 
-Next free id: K1385. [The state of 0.13](../state-0.13.md) says what that release has fixed. The [known issues with no test](../../docs/known-issues.md#with-no-test-yet) have no file yet, nor have K1189, K1208 and K1304.
+Next free id: K1391. [The state of 0.13](../state-0.13.md) says what that release has fixed. The [known issues with no test](../../docs/known-issues.md#with-no-test-yet) have no file yet, nor have K1189, K1208 and K1304.
 Other ids from K976 up that are not listed here are unused, or belonged to [code that is lost](../lost-designs.md).
 
 K947 to K949 are the losses that [K918](../../docs/known-issues.md)'s undone fix caused, and have no files.

@@ -55,7 +55,7 @@ def test_a_submit_of_the_most_keys_takes_under_1_ms_of_cpu(cluster, form):
     assert min(took_s) < 0.001
 
 
-@open_bug("K31: the kernel may take the core away")
+@open_bug("K31: the kernel may take the core away", strict=False)
 @pytest.mark.parametrize("form", FORMS)
 def test_every_such_submit_takes_under_1_ms_on_a_shared_core(cluster, form):
     replica = cluster.replica(ranks=1, slots=COUNT, slice_bytes=64)
@@ -67,7 +67,7 @@ def test_every_such_submit_takes_under_1_ms_on_a_shared_core(cluster, form):
             promised(time.perf_counter() - began_s < 0.001)
 
 
-@open_bug("K31: the kernel may take the core away in any call")
+@open_bug("K31: the kernel may take the core away in any call", strict=False)
 def test_a_submit_takes_under_1_ms_on_a_shared_core(cluster):
     replica = cluster.replica(ranks=1)
     with shared_core():
@@ -78,7 +78,7 @@ def test_a_submit_takes_under_1_ms_on_a_shared_core(cluster):
 
 
 def many_time_slices(ids):
-    """Goes on for a second of CPU. The kernel takes a shared core away many times in that."""
+    """Goes on for a second of CPU. The kernel nearly always takes a shared core away in that."""
     end_s = time.thread_time() + 1
     return takewhile(lambda _: time.thread_time() < end_s, ids)
 
