@@ -75,3 +75,14 @@ Prompts that are made as older tests make them still offload once, and so do the
 | K1266: a date that is under 1 s off hides a block that much sooner | **It holds only for two machines.** Simulated with five nodes that were all right, a writer 0.9 s behind lost 0.9 s of each life. Asking one more machine would outvote it |
 | K1266: expiring work needs half of the machines | It holds for a read, and for an offload with an expiry. To one machine, the silence of all others looks like its own pause. It does not cover K1311 |
 | [A rank cannot vouch](whole-logs-and-old-writes.md) | It holds while a ban may succeed without reaching the ranks. It does not rule out a lease, by which a node that has just started confirms no ban for some minutes. That would delay bans and rest on clocks again, and was not tried |
+
+## Changed after this review
+
+Nobody but their authors has checked these.
+
+| Test | Change |
+|---|---|
+| Seed 101 of the scenario `starved` | It passed until a late change redrew its run. Its trace shows K1331, so it is now that bug's strict expected failure. Seeds 100 and 102 must still pass |
+| `test_a_slow_node_costs_no_more_than_a_stopped_one_whatever_the_seed` | No longer strict: its 12 seeds now pass, though nothing was done about K29 |
+| K31's tests | Not strict, as in 0.12, since one passed by chance |
+| The count of a drive's files | 11 and not 9, for its two new notes |

@@ -9,4 +9,4 @@ of a core for each process, a node was taken for slow in 23 of 60 seeds. It was 
 
 **Fix.** None was tried.
 
-**Test.** `test_no_node_is_taken_for_slow_when_a_shortage_of_cores_ends` in [test_found_by_seeds.py](../../tests/simulated/test_found_by_seeds.py), expected to fail.
+**Test.** `test_no_node_is_taken_for_slow_when_a_shortage_of_cores_ends` in [test_found_by_seeds.py](../../tests/simulated/test_found_by_seeds.py), expected to fail. So is seed 101 of that scenario in [test_simulation.py](../../tests/simulated/test_simulation.py), in which such a node makes a match miss.
