@@ -17,3 +17,5 @@ A command has no saved id. Before it adds a ban or a quota it asks every address
 
 **Limits.** Other commands, ranks, and nodes with no folder believe the first etcd that answers them.
 A stranger at an etcd's only address looks like that etcd built anew, and so does one with no such store while all true members are silent.
+
+The first form of this fix let a new rank keep to the first etcd that answered, even an empty one. An existing test found that. A rank now forgets the id of an etcd that has no map.

@@ -13,6 +13,7 @@ from simulation.machine import SHAPES
 from simulation.mixed import mixed
 from simulation.revocations import restores
 from simulation.scenarios import SCENARIOS, race, simulate
+from simulation.starved import starved
 from simulation.world import LARGE_STORE
 
 ROOT = Path(__file__).parents[2]
@@ -40,18 +41,16 @@ K1331 = pytest.mark.xfail(
 )
 
 
+USUAL = [each for each, share in SCENARIOS.items() if share >= 1 and each is not starved]
+
+
 @pytest.mark.parametrize(
     ("scenario", "seeds"),
     [
-        *[
-            (each, (100, 101, 102))
-            for each in SCENARIOS
-            if SCENARIOS[each] >= 1 and each != "starved"
-        ],
-        ("starved", (100, 102)),
-        pytest.param("starved", (101,), marks=K1331),
+        *[pytest.param(each, (100, 101, 102), id=each.__name__) for each in USUAL],
+        pytest.param(starved, (100, 102), id="starved"),
+        pytest.param(starved, (101,), id="starved-101", marks=K1331),
     ],
-    ids=lambda value: value if isinstance(value, str) else str(value[0]),
 )
 def test_the_promises_hold_in_every_scenario(scenario, seeds):
     counts = counts_of(seeds, scenario=scenario)

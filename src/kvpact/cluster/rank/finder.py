@@ -105,6 +105,7 @@ class Finder:
                     self._turns.note_answer()
                 return partial(self._found, found)
             cause = f"no node has joined {self._location}"
+            self._client.cluster_id = 0  # an etcd without the store must not keep its own one out
         except EtcdError as error:
             return partial(self._not_found, str(error), read_seeds(self._location))
         except ValueError as error:
