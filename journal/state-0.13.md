@@ -2,7 +2,14 @@
 
 The first of four steps of work on it is done: the wrong answers and losses, and CI. Speed, the crashes and hangs, and the other promises are still to come.
 
-[The index of bugs](bugs/README.md) has each one's state.
+| Bugs | Fixed | Gone with the support for 0.11 | Open |
+|---|---|---|---|
+| Known at 0.12, from K1153 on | 58, and the older K932 | 2 | 7 after some work, and 48 not tried |
+| Found since | 39 | | 25 |
+
+Some of the new ones came from these very fixes. Of those, K1311, K1352, K1354, K1362, K1363, K1371 and K1383 are open, and probably K1330.
+[The known issues](../docs/known-issues.md) have 16 rows of wrong answers and leaks, and 18 of stored blocks that miss. K1158, K1166 and K1198 are argued to have no fix, and a review agrees.
+[The index of bugs](bugs/README.md) has each one's state, and [the review of changed tests](changed-tests-0.13.md) says which checks are looser than before.
 
 ## The rules
 

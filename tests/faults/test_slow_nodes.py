@@ -3,6 +3,7 @@
 import errno
 import math
 import resource
+import socket
 import time
 from unittest.mock import patch
 
@@ -69,8 +70,8 @@ def test_an_executor_without_a_free_descriptor_blames_no_node(cluster):
 
 def test_nor_if_it_has_none_left_to_ask_whose_process_the_node_is():
     shortage = OSError(errno.EMFILE, "Too many open files")
-    with patch.object(same_user, "_user_at_far_end", side_effect=shortage):
-        assert same_user.refuse_other_users(None).reason.startswith(OWN_SHORTAGE)
+    with patch.object(same_user, "_user_at", side_effect=shortage), socket.socket() as sock:
+        assert same_user.refuse_other_users(sock).reason.startswith(OWN_SHORTAGE)
 
 
 @pytest.mark.slow
